@@ -93,6 +93,7 @@ class LocalCluster(ExitStack):
         self._peer_ports: dict[int, int] = {}
         self.ports = [ports.listen for ports in self._node_ports]
         self.proxy_ports = [ports.proxy_listen for ports in self._node_ports]
+        self.shard_ports = [self.reserve_port() for _ in range(node_count)]
         self.store_port = self.reserve_port()
         self.endpoint = f"http://{HOST}:{self.store_port}"
         self.store_flags = format_flags(store=f"s3://{BUCKET}/cluster", endpoint=self.endpoint)
@@ -149,6 +150,8 @@ class LocalCluster(ExitStack):
                 probe.bind((HOST, port))
                 self._peer_ports[index] = port
         ports = vars(self._node_ports[index]) | {"peer_listen": self._peer_ports[index]}
+        if "shard_advertise" in settings:
+            ports["shard_listen"] = self.shard_ports[index]
         addresses = {setting: f"{HOST}:{port}" for setting, port in ports.items()}
         settings = {"node_id": name, "cache_dir": self.directory / name, **addresses, **settings}
         variables = {f"TIERKV_{key.upper()}": str(value) for key, value in settings.items()}

@@ -26,8 +26,9 @@ pub struct ClusterConfig {
     pub zone: String,
     /// The `host:port` that clients use. The node ID is bound to it.
     pub address: String,
-    /// The port of `address`'s host that clients are given as this node's replica.
-    pub replica_port: Option<u16>,
+    /// The `host:port` addresses that lead to the shard port. They are never gossiped, and none may be
+    /// a node's `address`: a client with an older slot map would keep routing by that map.
+    pub shard_addresses: Vec<String>,
     /// The address at which other nodes reach this node's peer socket.
     pub peer_address: SocketAddr,
     /// Identifies the cache directory's path and mount point; 0 if they are unknown. When it differs
@@ -78,7 +79,7 @@ impl ClusterConfig {
             node_id: node_id.into(),
             zone: String::new(),
             address: address.into(),
-            replica_port: None,
+            shard_addresses: Vec::new(),
             peer_address,
             cache_location: 0,
             presume_exit: false,
@@ -103,6 +104,7 @@ impl ClusterConfig {
         if !self.zone.is_empty() {
             validate_name("zone", &self.zone)?;
         }
+        self.check_direct_address(&self.node_id, &self.address)?;
         let is_address_valid = self.address.len() <= MAX_ADDRESS_BYTES
             && self.address.bytes().all(|byte| byte.is_ascii_graphic())
             && split_address(&self.address).is_some();

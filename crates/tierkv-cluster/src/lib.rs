@@ -42,9 +42,7 @@ mod statistics;
 mod status;
 mod transport;
 
-pub use clients::{
-    ClearGuard, ClientSupport, FlushError, ScanScope, SlotHealth, SlotMapVersion, WriteArrival,
-};
+pub use clients::{ClearGuard, ClientSupport, FlushError, SlotHealth};
 pub use cluster::{Cluster, ClusterContext};
 pub use config::ClusterConfig;
 pub use confirmation::{
@@ -62,5 +60,4 @@ pub use statistics::ClusterStatistics;
 pub use status::{ClusterStatus, NamespaceStatus, NodeInfo, SlotRange, Topology};
 pub use transport::{
     MemoryNetwork, Network, NetworkFaults, PeerStream, SlownessMetrics, Socket, UdpNetwork,
-    WriteSummary,
 };

@@ -44,11 +44,7 @@ impl Parts {
         Self {
             lost_watches: Arc::new(LostWatches::new(membership.clone(), transport.clone())),
             health: Arc::new(HealthContext::new(ownership.clone())),
-            clients: ClientState::new(
-                ownership.clone(),
-                registration.is_restart,
-                registration.is_after_crash,
-            ),
+            clients: ClientState::new(ownership.clone(), registration.is_after_crash),
             node,
             transport,
             membership,

@@ -122,14 +122,8 @@ impl PeerService {
             }
             Body::Handover(number) => {
                 let namespace = parts.node.parse_namespace(number)?;
-                let (ownership, parts, successor) =
-                    (parts.ownership.clone(), parts.clone(), origin.sender.key);
-                let transfer = async move {
-                    crate::clients::ClientSupport(&parts.clients)
-                        .transfer_overtaken_writes(namespace, successor)
-                        .await;
-                };
-                let handover = hand_over_namespace(ownership, namespace, successor, transfer);
+                let handover =
+                    hand_over_namespace(parts.ownership.clone(), namespace, origin.sender.key);
                 self.start_task(origin, TaskClass::Control, handover);
             }
             Body::Purge(number) => {
@@ -147,7 +141,7 @@ impl PeerService {
                 self.start_task(origin, TaskClass::Control, purge);
             }
             Body::Client(request) => {
-                match crate::clients::handle_request(&parts.clients, origin, request)? {
+                match crate::clients::handle_request(&parts.clients, request)? {
                     PeerReply::Immediate(reply) => return Some(reply),
                     PeerReply::Deferred(task) => self.start_task(origin, TaskClass::Control, task),
                 }

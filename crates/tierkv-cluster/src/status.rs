@@ -25,7 +25,6 @@ pub struct NodeInfo {
     pub address: String,
     pub host: String,
     pub port: u16,
-    pub replica_port: Option<u16>,
     pub peer_address: SocketAddr,
     pub state: NodeState,
     /// The node is running and answers heartbeats.
@@ -95,7 +94,6 @@ fn create_node_info(parts: &Parts, member: &Member) -> NodeInfo {
         address: member.address.clone(),
         host: host.into(),
         port,
-        replica_port: member.replica_port,
         peer_address: member.peer_address,
         state: member.state,
         is_live: parts.membership.can_route_to(member),

@@ -92,7 +92,7 @@ impl NodeConfig {
             engine: scrub_bytes_per_second, scrub_interval;
             cluster: heartbeat_interval, confirmation_timeout, shutdown_timeout;
             server: read_timeout, write_timeout, hold_timeout, slowlog_threshold;
-            server: shutdown_delay, topology_reload_timeout, max_connections, backfill_percent;
+            server: shutdown_delay, max_connections, backfill_percent;
         }
         if let (Some(setting), Some(other)) =
             (&self.cluster.standby_interval, &other.cluster.standby_interval)

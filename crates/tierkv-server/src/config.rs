@@ -21,10 +21,6 @@ pub struct ServerConfig {
     /// How long [`Server::drain`](crate::Server::drain) first keeps accepting connections and
     /// answering `MOVED`. Some clients reload the topology on no other event.
     pub shutdown_delay: LiveSetting<Duration>,
-    /// How long it continues to do so while a Valkey GLIDE client is connected. That client reloads
-    /// the topology every 60 to 90 s and then disconnects. If the node stops earlier, it spreads the
-    /// commands of a pipeline over random nodes, which reorders them. See `journal/client-retries.md`.
-    pub topology_reload_timeout: LiveSetting<Duration>,
     /// How long [`Server::drain`](crate::Server::drain) then keeps taking requests on busy connections.
     pub drain_timeout: Duration,
     /// Enables `FLUSHALL` and `FLUSHDB`. It is off because one command then deletes all keys of the
@@ -34,6 +30,14 @@ pub struct ServerConfig {
     /// setting of their own. It is off because that is not atomic. Turn it on for programs that use `MULTI`
     /// only to batch unrelated keys. See `journal/endpoint.md`.
     pub split_transactions: bool,
+    /// Allows writes on the direct port, for users without a setting of their own, which saves each write
+    /// one hop. It is off because cluster clients reorder redirected writes. Turn it on for programs that
+    /// never have two unanswered commands of one key. See `journal/write-routing.md`.
+    pub direct_writes: bool,
+    /// The `host:port` of this node's endpoint, which the refusals of the direct port name.
+    pub endpoint_address: String,
+    /// The host and port of the only shard that [`Port::Shard`](crate::Port::Shard) lists.
+    pub shard_address: (String, u16),
     /// The memory of all connections' buffers.
     pub client_buffer_bytes: usize,
     pub max_connections: LiveSetting<usize>,
@@ -54,10 +58,12 @@ impl Default for ServerConfig {
             authentication_timeout: Duration::from_secs(10),
             client_timeout: Duration::from_secs(30),
             shutdown_delay: Duration::from_secs(5).into(),
-            topology_reload_timeout: Duration::from_secs(100).into(),
             drain_timeout: Duration::from_secs(2),
             allow_flush: false,
             split_transactions: false,
+            direct_writes: false,
+            endpoint_address: "127.0.0.1:10000".into(),
+            shard_address: ("127.0.0.1".into(), 11000),
             client_buffer_bytes: 512 << 20,
             max_connections: 10_000.into(),
             backfill_percent: 6.into(),

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use tierkv_cluster::{Cluster, NodeState};
@@ -38,8 +37,6 @@ impl Drop for ConnectionPermit {
 }
 
 pub(crate) const CONNECTION_LIMIT_REPLY: &[u8] = b"-ERR max number of clients reached\r\n";
-
-const CLIENT_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct Server {
     pub(crate) env: Env,
@@ -160,7 +157,6 @@ impl Server {
         let mut owners = topology.ranges.iter().map(|range| &topology.nodes[range.node_index]);
         if owners.any(|owner| !owner.is_local && owner.state == NodeState::Active) {
             tokio::time::sleep(self.config.shutdown_delay.get()).await;
-            self.wait_for_topology_reloads().await;
         }
         self.is_draining.store(true, Ordering::SeqCst);
         self.draining.cancel();
@@ -174,19 +170,6 @@ impl Server {
             tracing::warn!(connection_count, "closing connections that have unread replies");
         }
         self.cluster.get_lost_watches().send_losses().await;
-    }
-
-    async fn wait_for_topology_reloads(&self) {
-        let has_stale_client =
-            || self.clients.lock().values().any(ClientInfo::needs_topology_reload);
-        let timeout = self.config.topology_reload_timeout.get();
-        let deadline = Instant::now() + timeout;
-        if has_stale_client() {
-            tracing::info!(?timeout, "waiting for Valkey GLIDE clients to reload the topology");
-        }
-        while has_stale_client() && Instant::now() < deadline {
-            tokio::time::sleep(CLIENT_POLL_INTERVAL).await;
-        }
     }
 
     #[inline]

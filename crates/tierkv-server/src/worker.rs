@@ -25,15 +25,14 @@ use crate::server::{CONNECTION_LIMIT_REPLY, Server};
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 /// The listener that accepted a connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Port {
-    /// Serves this node's slots, and redirects for the others.
+    /// The direct port, which serves this node's slots and redirects for the others.
     Cluster,
     /// The non-cluster endpoint, which forwards each command to its owner.
     Proxy,
-    /// Like `Cluster`, but only for reads. Clients take it for a replica, and so give their reads a
-    /// connection on which no write is waiting for its commit.
-    Replica,
+    /// Forwards like `Proxy`, and shows cluster clients one shard at `shard_address`.
+    Shard,
 }
 
 /// Only one thread writes to a worker's locks and reference counts, apart from a metrics scrape.
@@ -62,7 +61,7 @@ impl Worker {
         self.serve_on_port(Port::Cluster, stream, peer_address)
     }
 
-    /// Like [`Self::serve_connection`], for either port.
+    /// Like [`Self::serve_connection`], for any port.
     pub fn serve_on_port(
         self: Arc<Self>,
         port: Port,

@@ -51,7 +51,6 @@ fn create_seeds() -> impl Iterator<Item = Vec<u8>> {
         is_failed: true,
         cache_location: 1,
         has_abandoned_cache: true,
-        replica_port: Some(7001),
         message_version: 3,
         ..MemberRecord::default()
     };

@@ -32,8 +32,8 @@ pub struct Client {
     /// How long the client waits for the replies of a pipeline before it closes the connection.
     pub timeout: Duration,
     pub port: Port,
-    /// By process ID, and whether the port is the non-cluster endpoint.
-    connections: BTreeMap<(usize, bool), Connection>,
+    /// By process ID and port.
+    connections: BTreeMap<(usize, Port), Connection>,
     /// The node that is believed to own each hash tag.
     routes: BTreeMap<u64, usize>,
 }
@@ -80,7 +80,7 @@ impl Client {
 
     /// Returns whether a connection to `process` is open. Transactions need to know.
     pub fn is_connected(&self, process: &Process) -> bool {
-        self.connections.contains_key(&(process.id, self.port == Port::Proxy))
+        self.connections.contains_key(&(process.id, self.port))
     }
 
     /// Replaces the connection to `process` by one with the client name `name`. Returns whether that is open.
@@ -100,7 +100,7 @@ impl Client {
         process: &Process,
         commands: &[String],
     ) -> Option<Vec<TimedReply>> {
-        let connection_key = (process.id, self.port == Port::Proxy);
+        let connection_key = (process.id, self.port);
         let mut connection = match self.connections.remove(&connection_key) {
             Some(connection) => connection,
             None => Connection::new(process.connect_to_port(self.port, self.random.draw(0..2))?),
@@ -183,7 +183,8 @@ impl Client {
         let error = if let Reply::Error(error) = reply { error.clone() } else { String::new() };
         let outcome = request.decode_outcome(&world.parameters, reply);
         if outcome.is_none()
-            || (self.port == Port::Proxy && error.starts_with("MOVED"))
+            || (self.port != Port::Cluster
+                && (error.starts_with("MOVED") || error.starts_with("TRYAGAIN")))
             || (error.starts_with("CORRUPT")
                 && !world.damage_oracle.allows_corrupt(world, request, start_us))
         {

@@ -1,4 +1,4 @@
-//! `SCAN` and `FLUSHALL` as a cluster client sends them.
+//! `SCAN` and `FLUSHALL`.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -25,40 +25,53 @@ pub async fn load_slot_map(client: &mut Client, seed: &Process) -> Option<Vec<Ar
     text.lines().filter(|line| !line.ends_with("connected")).map(find_process).collect()
 }
 
-/// A scan of all nodes of a slot map.
+/// A scan of all keys, whose pages can go through any nodes.
 pub struct ClusterScan {
     start_us: u64,
+    cursor: String,
     listed_names: BTreeSet<String>,
 }
 
 impl ClusterScan {
     pub fn new(client: &Client) -> Self {
-        Self { start_us: client.world.take_timestamp_us(), listed_names: BTreeSet::new() }
+        Self {
+            start_us: client.world.take_timestamp_us(),
+            cursor: "0".into(),
+            listed_names: BTreeSet::new(),
+        }
     }
 
-    /// Returns `None` after an error.
-    pub async fn scan_node(&mut self, client: &mut Client, process: &Process) -> Option<()> {
-        let mut cursor = String::from("0");
-        loop {
-            let replies = client.send_commands(process, &[format!("SCAN {cursor}")]).await?;
-            let [(Reply::Array(page), _)] = &replies[..] else {
-                tracing::info!(process = process.id, cursor, ?replies, "SCAN failed");
-                return None;
-            };
-            tracing::info!(process = process.id, cursor, ?page, "SCAN");
-            let [Reply::Text(next), Reply::Array(names)] = &page[..] else {
-                client.world.failures.report(Check::Reply, format!("SCAN returned {page:?}"));
-                return None;
-            };
-            self.listed_names.extend(names.iter().filter_map(|name| match name {
-                Reply::Text(name) => Some(name.clone()),
-                _ => None,
-            }));
-            cursor.clone_from(next);
-            if cursor == "0" {
-                return Some(());
-            }
-        }
+    /// Reads the remaining pages. Returns `None` after an error.
+    pub async fn scan_through_node(
+        &mut self,
+        client: &mut Client,
+        process: &Process,
+    ) -> Option<()> {
+        while !self.read_page(client, process).await? {}
+        Some(())
+    }
+
+    /// Returns whether the page was the last. A client of the direct port uses the shard port for it.
+    pub async fn read_page(&mut self, client: &mut Client, process: &Process) -> Option<bool> {
+        let (port, cursor) = (client.port, &self.cursor);
+        client.port = if port == Port::Cluster { Port::Shard } else { port };
+        let replies = client.send_commands(process, &[format!("SCAN {cursor}")]).await;
+        client.port = port;
+        let Some([(Reply::Array(page), _)]) = replies.as_deref() else {
+            tracing::info!(process = process.id, cursor, ?replies, "SCAN failed");
+            return None;
+        };
+        tracing::info!(process = process.id, cursor, ?page, "SCAN");
+        let [Reply::Text(next), Reply::Array(names)] = &page[..] else {
+            client.world.failures.report(Check::Reply, format!("SCAN returned {page:?}"));
+            return None;
+        };
+        self.listed_names.extend(names.iter().filter_map(|name| match name {
+            Reply::Text(name) => Some(name.clone()),
+            _ => None,
+        }));
+        self.cursor.clone_from(next);
+        Some(next == "0")
     }
 
     pub fn is_listed(&self, name: &str) -> bool {
@@ -79,20 +92,10 @@ impl ClusterScan {
     }
 }
 
-/// Loads the slot map from `seed`, and scans its nodes with pauses in which namespaces can move.
-pub async fn scan_cluster(client: &mut Client, seed: &Process) -> Option<()> {
-    if client.port == Port::Proxy {
-        let mut scan = ClusterScan::new(client);
-        scan.scan_node(client, seed).await?;
-        scan.record_absent_keys(client);
-        return Some(());
-    }
-    let processes = load_slot_map(client, seed).await?;
+/// Scans all keys through `entry`.
+pub async fn scan_cluster(client: &mut Client, entry: &Process) -> Option<()> {
     let mut scan = ClusterScan::new(client);
-    for process in processes {
-        tokio::time::sleep(client.random.draw_duration(1, 500)).await;
-        scan.scan_node(client, &process).await?;
-    }
+    scan.scan_through_node(client, entry).await?;
     scan.record_absent_keys(client);
     Some(())
 }

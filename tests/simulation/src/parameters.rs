@@ -93,6 +93,7 @@ impl Parameters {
         let budget = MemoryBudget::divide(8 << 30, MemoryOverrides::default())
             .expect("the default pools fit 8 GiB");
         let mut node = NodeConfig::new(ClusterConfig::new("", "", get_peer_address(0)), &budget);
+        node.server.direct_writes = true;
         node.engine.late_upload_window = Duration::ZERO;
         // The random clients write their keys again after ERASE; see `with_erase_blocks`.
         node.engine.default_settings.erase_block = Duration::ZERO;

@@ -80,9 +80,11 @@ pub async fn check_scan(world: &Arc<World>) {
     let mut client = Client::new(world);
     let mut scan = ClusterScan::new(&client);
     let (responses_before, heads_before) = (read_all_keys(world).await, list_epochs(world));
-    for process in world.list_processes() {
-        if scan.scan_node(&mut client, &process).await.is_none() {
-            return;
+    for process in world.list_processes().iter().cycle() {
+        match scan.read_page(&mut client, process).await {
+            None => return,
+            Some(true) => break,
+            Some(false) => {}
         }
     }
     let responses_after = read_all_keys(world).await;

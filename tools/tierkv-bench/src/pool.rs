@@ -8,6 +8,7 @@ use mio::Registry;
 use mio::net::TcpStream;
 use slab::Slab;
 
+use crate::client::DIRECT_ROUTING_COMMAND;
 use crate::options::GeneratorOptions;
 use crate::request::{Operation, Request};
 use crate::resp::{Frame, parse_frame, write_command};
@@ -90,15 +91,20 @@ pub struct Pool {
     pub unflushed: Vec<usize>,
     pipeline_number: u64,
     connection_limit: usize,
-    authentication: Vec<u8>,
+    /// The first commands of each connection.
+    handshake: Vec<u8>,
+    handshake_operations: Vec<Operation>,
 }
 
 impl Pool {
     pub fn new(registry: Registry, options: &GeneratorOptions) -> Self {
-        let mut authentication = Vec::new();
+        let (mut handshake, mut handshake_operations) = (Vec::new(), Vec::new());
         if let Some(command) = options.credentials.get_command() {
-            write_command(&mut authentication, &command);
+            write_command(&mut handshake, &command);
+            handshake_operations.push(Operation::Authenticate);
         }
+        write_command(&mut handshake, &DIRECT_ROUTING_COMMAND);
+        handshake_operations.push(Operation::DeclareRouting);
         Self {
             registry,
             nodes: Vec::new(),
@@ -107,7 +113,8 @@ impl Pool {
             unflushed: Vec::new(),
             pipeline_number: 0,
             connection_limit: options.connections as usize,
-            authentication,
+            handshake,
+            handshake_operations,
         }
     }
 
@@ -177,14 +184,14 @@ impl Pool {
             .inspect_err(|_| node.reconnect_at_ns = now_ns + RECONNECT_DELAY_NS)
             .ok()?;
         node.lanes[lane as usize].tokens.push(token);
-        let handshake = (!self.authentication.is_empty())
-            .then(|| Request::new(Operation::Authenticate, 0, now_ns));
+        let requests =
+            self.handshake_operations.iter().map(|operation| Request::new(*operation, 0, now_ns));
         Some(self.connections.insert(Connection {
             socket,
             node_index,
             address: node.address,
-            output: self.authentication.clone(),
-            pending: handshake.into_iter().collect(),
+            output: self.handshake.clone(),
+            pending: requests.collect(),
         }))
     }
 

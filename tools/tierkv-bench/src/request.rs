@@ -6,6 +6,7 @@ use crate::pool::Lane;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Operation {
     Authenticate,
+    DeclareRouting,
     ReadRow,
     ReadAbsent,
     Load,

@@ -66,6 +66,8 @@ impl<'a> Tracker<'a> {
         now_ns: u64,
     ) {
         let check_result = match (request.operation, reply) {
+            // Other servers reply with an error, and need no declaration.
+            (Operation::DeclareRouting, _) => return,
             (_, Frame::Error(message)) => {
                 return self.handle_error(request, message, source, now_ns);
             }
@@ -145,7 +147,7 @@ impl<'a> Tracker<'a> {
     ) {
         code.clone_into(&mut self.last_error);
         match request.operation {
-            Operation::Authenticate => {}
+            Operation::Authenticate | Operation::DeclareRouting => {}
             Operation::ReadRow | Operation::ReadAbsent => {
                 add_count(&mut self.statistics.counts.read_errors, code, 1);
                 self.finish_read(request, true, now_ns);

@@ -135,7 +135,9 @@ impl<'a> Worker<'a> {
             }
             Operation::Delete => Dataset::encode_key_command(output, "DEL", key),
             Operation::Increment => Dataset::encode_key_command(output, "INCR", key),
-            Operation::Authenticate => unreachable!("the pool sends AUTH"),
+            Operation::Authenticate | Operation::DeclareRouting => {
+                unreachable!("the pool sends the handshake")
+            }
         }
         connection.pending.push_back(request);
     }

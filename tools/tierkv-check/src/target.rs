@@ -65,6 +65,13 @@ impl Target {
         Client::connect(address, &self.credentials, QUERY_TIMEOUT)
     }
 
+    /// Connects to a direct port, on which the connection can then write.
+    pub fn connect_for_writes(&self, address: SocketAddr) -> std::io::Result<Client> {
+        let mut client = self.connect(address)?;
+        client.declare_direct_routing()?;
+        Ok(client)
+    }
+
     pub fn fetch_topology(&self, address: SocketAddr) -> anyhow::Result<Topology> {
         Topology::fetch(address, &self.credentials, QUERY_TIMEOUT)
     }

@@ -9,6 +9,8 @@ use anyhow::Context;
 
 use crate::resp::{Frame, parse_frame, write_command};
 
+pub const DIRECT_ROUTING_COMMAND: [&str; 3] = ["CLIENT", "ROUTING", "DIRECT"];
+
 /// An owned reply.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Reply {
@@ -100,6 +102,11 @@ impl Client {
             return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
         }
         Ok(client)
+    }
+
+    /// Allows writes on tierkv's direct port. Other servers reply with an error, and need no declaration.
+    pub fn declare_direct_routing(&mut self) -> io::Result<()> {
+        self.execute(&DIRECT_ROUTING_COMMAND).map(drop)
     }
 
     pub fn into_stream(self) -> TcpStream {

@@ -7,6 +7,7 @@ use anyhow::Context;
 const PEER_PORT_OFFSET: u16 = 1000;
 const HTTP_PORT_OFFSET: u16 = 2000;
 const PROXY_PORT_OFFSET: u16 = 3000;
+const SHARD_PORT_OFFSET: u16 = 4000;
 
 pub struct PortAllocator {
     candidates: Box<dyn Iterator<Item = u16> + Send + Sync>,
@@ -17,7 +18,7 @@ pub struct PortAllocator {
 impl PortAllocator {
     pub fn new(first_port: Option<u16>) -> Self {
         // Below the ephemeral range, which starts at 16384 on some systems.
-        let defaults = 12_000..12_000 + PEER_PORT_OFFSET;
+        let defaults = 11_300..11_300 + PEER_PORT_OFFSET;
         let candidates: Box<dyn Iterator<Item = u16> + Send + Sync> = match first_port {
             Some(port) => Box::new(port..port + PEER_PORT_OFFSET),
             None => Box::new(defaults.cycle().skip(rand::random_range(0..1000)).take(1000)),
@@ -29,7 +30,9 @@ impl PortAllocator {
         let reservation = self.candidates.find_map(|port| {
             let reservation = UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).ok()?;
             UdpSocket::bind((Ipv4Addr::LOCALHOST, port + PEER_PORT_OFFSET)).ok()?;
-            for offset in [0, PEER_PORT_OFFSET, HTTP_PORT_OFFSET, PROXY_PORT_OFFSET] {
+            for offset in
+                [0, PEER_PORT_OFFSET, HTTP_PORT_OFFSET, PROXY_PORT_OFFSET, SHARD_PORT_OFFSET]
+            {
                 TcpListener::bind((Ipv4Addr::LOCALHOST, port + offset)).ok()?;
             }
             Some(reservation)
@@ -56,6 +59,10 @@ impl PortAllocator {
 
 pub fn get_proxy_address(client_address: SocketAddr) -> SocketAddr {
     SocketAddr::new(client_address.ip(), client_address.port() + PROXY_PORT_OFFSET)
+}
+
+pub fn get_shard_address(client_address: SocketAddr) -> SocketAddr {
+    SocketAddr::new(client_address.ip(), client_address.port() + SHARD_PORT_OFFSET)
 }
 
 pub fn get_peer_address(client_address: SocketAddr) -> SocketAddr {

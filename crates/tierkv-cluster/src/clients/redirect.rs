@@ -71,15 +71,11 @@ fn has_owner_published(clients: &ClientState, namespace: NamespaceId) -> bool {
         .routes
         .read(namespace, |entry| matches!(entry.local, LocalState::Redirecting(_)))
         || (clients.membership.is_isolated()
-            && clients.history.lock().get_namespace(namespace).has_changed_while_cut_off)
+            && clients.owner_changes.lock().namespaces[usize::from(namespace)]
+                .has_changed_while_cut_off)
 }
 
-impl<'a> ClientSupport<'a> {
-    /// Returns the `host:port` by which redirects name this node.
-    pub fn get_local_address(self) -> &'a str {
-        &self.0.node.config.address
-    }
-
+impl ClientSupport<'_> {
     /// Returns the tracker of which each open client connection must hold a token.
     pub fn get_connection_tracker(self) -> TaskTracker {
         self.0.node.client_activity.connections.clone()

@@ -12,16 +12,12 @@ pub struct SlotHealth {
     pub failed_count: usize,
     /// No other node answers this one.
     pub is_isolated: bool,
-    /// Increases when this node's slot map first lists a namespace here. Valkey GLIDE then scans the
-    /// node again, instead of counting its new slots as scanned.
-    pub local_epoch: u64,
 }
 
 impl ClientSupport<'_> {
     pub fn get_slot_health(self) -> SlotHealth {
         let (clients, is_isolated) = (self.0, self.0.membership.is_isolated());
-        let local_epoch = clients.node.counters.get_statistics().takeovers_total;
-        let mut health = SlotHealth { is_isolated, local_epoch, ..SlotHealth::default() };
+        let mut health = SlotHealth { is_isolated, ..SlotHealth::default() };
         for namespace in clients.node.list_namespaces() {
             let count = clients.ownership.routes.read(namespace, |entry| {
                 match (&entry.local, &entry.remote) {
@@ -33,10 +29,7 @@ impl ClientSupport<'_> {
                         &mut health.suspected_count
                     }
                     (LocalState::Idle, Destination::Successor(_)) => &mut health.failed_count,
-                    _ => {
-                        health.local_epoch += 1;
-                        &mut health.failed_count
-                    }
+                    _ => &mut health.failed_count,
                 }
             });
             *count += clients.node.slot_map.get_slots(namespace).len();

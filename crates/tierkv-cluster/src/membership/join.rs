@@ -43,6 +43,7 @@ pub(crate) async fn register_process(
     let find_other_process = |registration: &Registration| {
         registration.get_member().filter(|old| old.peer_address != config.peer_address).cloned()
     };
+    super::shard_address::check_shard_addresses(store, config).await?;
     let previous = read_registration(store, node_id).await?;
     let pinged = find_other_process(&previous);
     if let Some(old) = &pinged {
@@ -55,7 +56,6 @@ pub(crate) async fn register_process(
         node_id: node_id.clone(),
         zone: config.zone.clone(),
         address: config.address.clone(),
-        replica_port: config.replica_port,
         peer_address: config.peer_address,
         process_id: env.next_u64().max(1),
         disk_id: directory.get_disk_id(),

@@ -37,7 +37,6 @@ pub(crate) struct Member {
     pub node_id: String,
     pub zone: String,
     pub address: String,
-    pub replica_port: Option<u16>,
     pub peer_address: SocketAddr,
     pub process_id: u64,
     pub disk_id: u64,
@@ -113,7 +112,6 @@ impl Member {
             message_version: self.message_version.into(),
             details: None,
             lost_cache_location: 0,
-            replica_port: self.replica_port.map(u32::from),
         }
     }
 
@@ -131,7 +129,6 @@ impl Member {
             node_id: record.node_id,
             zone: record.zone,
             address: record.address,
-            replica_port: record.replica_port.map(u16::try_from).transpose().ok()?,
             process_id: record.process_id,
             disk_id: record.disk_id,
             joined_ms: record.joined_ms,
@@ -166,7 +163,6 @@ impl Member {
             node_id,
             zone: zone.into(),
             address: "127.0.0.1:7000".into(),
-            replica_port: None,
             peer_address: ([127, 0, 0, 1], 8000).into(),
             process_id: 1,
             disk_id: 1,

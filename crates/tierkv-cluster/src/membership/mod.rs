@@ -22,6 +22,7 @@ mod registration_lease;
 mod registration_watch;
 mod registry;
 mod saved_settings;
+mod shard_address;
 mod state;
 mod stop_check;
 mod upgrade;

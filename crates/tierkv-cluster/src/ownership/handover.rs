@@ -261,12 +261,10 @@ async fn poll_owner(
 }
 
 /// The owner's side. Returns whether this node has stopped taking writes for `namespace`.
-/// `state_transfer` runs after the last write has started, and before `requester` takes over.
 pub(crate) async fn hand_over_namespace(
     ownership: Arc<Ownership>,
     namespace: NamespaceId,
     requester: NodeKey,
-    state_transfer: impl Future<Output = ()>,
 ) -> bool {
     let permit = match ownership.membership.get_local_member().state {
         // Every request suffers until the last namespace has left, so only the targets limit these moves.
@@ -299,8 +297,7 @@ pub(crate) async fn hand_over_namespace(
     }
     if is_store_unreachable {
         owned.namespace.fence();
-        state_transfer.await;
-    } else if make_read_only(&ownership, &owned, state_transfer).await {
+    } else if make_read_only(&ownership, &owned).await {
         let ownership = ownership.clone();
         ownership.node.env.clone().spawn_detached(TaskClass::Control, async move {
             release_unless_revoked(&ownership, &owned, requester, read_only_timeout).await;
@@ -348,18 +345,13 @@ async fn start_move(ownership: &Ownership, owned: &OwnedNamespace) -> bool {
 
 /// Commits the last writes, and keeps serving reads for a successor's takeover. After `false`, the
 /// namespace is fenced.
-async fn make_read_only(
-    ownership: &Ownership,
-    owned: &OwnedNamespace,
-    state_transfer: impl Future<Output = ()>,
-) -> bool {
+async fn make_read_only(ownership: &Ownership, owned: &OwnedNamespace) -> bool {
     let (namespace, start_time) = (owned.namespace.get_id(), Instant::now());
     owned.keeps_serving_reads.store(true, Ordering::SeqCst);
     if !start_move(ownership, owned).await {
         owned.namespace.wait_until_fenced().await;
         return false;
     }
-    state_transfer.await;
     let is_published = tokio::select! {
         biased;
         result = owned.namespace.prepare_for_claim(SWAP_PAUSE) => result.is_ok(),

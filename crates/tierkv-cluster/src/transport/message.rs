@@ -321,8 +321,6 @@ pub(crate) struct MemberRecord {
     pub message_version: i32,
     #[prost(message, optional, tag = "36")]
     pub details: Option<RegistrationDetails>,
-    #[prost(uint32, optional, tag = "37")]
-    pub replica_port: Option<u32>,
     /// The only field of a record that a peer wrote for a missing registration: the `cache_location`
     /// that it last saw. Earlier releases read that as an empty record.
     #[prost(fixed64, tag = "45")]

@@ -142,7 +142,6 @@ fn largest_messages_fit_one_datagram() {
         lost_cache_location: 0,
         message_version: VERSION.into(),
         details: None,
-        replica_port: Some(u16::MAX.into()),
     };
     for body in [
         Body::Confirm(Confirm {

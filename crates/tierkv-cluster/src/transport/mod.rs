@@ -9,10 +9,7 @@ mod network;
 mod rpc;
 
 pub(crate) use self::admission::AdmissionDecision;
-pub use self::client_message::WriteSummary;
-pub(crate) use self::client_message::{
-    ClearToken, ClientRequest, OvertakenWrite, OvertakenWrites, RequestKind, SlotMapCheck,
-};
+pub(crate) use self::client_message::{ClearToken, ClientRequest, RequestKind};
 pub(crate) use self::endpoint::{Endpoint, Origin, Peer, Received};
 pub(crate) use self::message::LostWatchList;
 pub use self::message::SlownessMetrics;

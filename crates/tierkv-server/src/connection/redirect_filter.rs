@@ -1,12 +1,11 @@
 //! Replaces the redirects that a client cannot follow safely with `UNAVAILABLE`.
 
-use std::collections::{BTreeSet, VecDeque};
-use std::sync::Arc;
+use std::collections::VecDeque;
 
-use tierkv_commands::{CommandId, CommandKind, Role};
+use tierkv_commands::CommandId;
 use tierkv_runtime::instrument::record_probe;
 
-use crate::failure::{Failure, Redirect};
+use crate::failure::Failure;
 use crate::monitoring::CommandLabel;
 
 /// The commands from a `WATCH` to the one that ends it, by their sequence numbers in the reply queue.
@@ -21,16 +20,11 @@ struct WatchSpan {
 
 #[derive(Default)]
 pub(crate) struct RedirectFilter {
-    /// The client resends each command by itself after `TRYAGAIN`, in any order.
-    pub refuses_try_again: bool,
+    /// Set on the forwarding ports. Some clients resend each command that gets `MOVED` or `TRYAGAIN`
+    /// by itself, in any order.
+    pub refuses_redirects: bool,
     /// The client ends each watch, so every redirect of a watched slot can be refused until then.
     pub ends_watches: bool,
-    /// If present, a connection that predates a failover is redirected to this node itself.
-    pub local_address: Option<Arc<str>>,
-    /// The client may resend a read to a replica port, where it passes an earlier write.
-    pub has_separate_read_port: bool,
-    /// With `has_separate_read_port`, the slots on which the current pipeline has a redirected write.
-    written_slots: BTreeSet<u16>,
     /// In the order of their sequence numbers.
     spans: VecDeque<WatchSpan>,
 }
@@ -65,45 +59,17 @@ impl RedirectFilter {
         label: CommandLabel,
         failure: Failure,
     ) -> Failure {
-        let failure = self.filter_redirect(sequence, label, failure);
-        if self.has_separate_read_port
-            && let (Failure::Redirect(_), Some(slot), Some(command)) =
-                (&failure, label.slot, label.get_command())
-        {
-            if command.role == Role::Write {
-                self.written_slots.insert(slot);
-            } else if command.kind == CommandKind::Read && self.written_slots.contains(&slot) {
-                return Failure::unavailable(
-                    "an earlier write to the slot was redirected; await it first",
-                );
-            }
-        }
-        failure
-    }
-
-    pub(super) fn end_pipeline(&mut self) {
-        self.written_slots.clear();
-    }
-
-    fn filter_redirect(&mut self, sequence: u64, label: CommandLabel, failure: Failure) -> Failure {
         let (slot, is_watch) =
             (label.slot, label.get_command().is_some_and(|command| command.id == CommandId::Watch));
         self.remove_spans_before(sequence);
-        let redirect = match &failure {
-            Failure::Redirect(redirect) => redirect,
+        match failure {
+            Failure::Redirect(_) => {}
             // Its code is `TRYAGAIN` too.
-            Failure::StaleConnection if self.refuses_try_again => {
-                return match self
-                    .local_address
-                    .clone()
-                    .filter(|_| slot.is_some() && self.spans.is_empty())
-                {
-                    Some(address) => Failure::Redirect(Redirect::Moved(address)),
-                    None => Failure::unavailable("this connection predates a failover; reconnect"),
-                };
+            Failure::StaleConnection if self.refuses_redirects => {
+                return Failure::unavailable("this connection predates a failover; reconnect");
             }
             _ => return failure,
-        };
+        }
         if let Some(span) = self.spans.front_mut()
             && span.first_sequence <= sequence
             && Some(span.slot) == slot
@@ -114,11 +80,9 @@ impl RedirectFilter {
             record_probe("server.watched_redirect_refused");
             return Failure::for_lost_watch();
         }
-        match redirect {
-            Redirect::TryAgain if self.refuses_try_again => {
-                Failure::unavailable("the owner of the slot is changing")
-            }
-            _ => failure,
+        match self.refuses_redirects {
+            true => Failure::unavailable("the owner of the slot is changing"),
+            false => failure,
         }
     }
 }

@@ -67,10 +67,6 @@ pub(crate) struct Router {
     /// end share one timeout with them.
     long_hold: Option<Range<Instant>>,
     is_blocked: bool,
-    /// The client gets no `TRYAGAIN`, so its commands are held twice as long.
-    pub has_extended_hold: bool,
-    /// The client sends no pipeline before it has all replies to the previous one.
-    pub has_awaited_pipelines: bool,
     /// Set by `CLIENT READTIMEOUT`, or for the user.
     pub read_timeout: Option<Duration>,
 }
@@ -92,8 +88,6 @@ impl Router {
             hold_start_time: None,
             long_hold: None,
             is_blocked: false,
-            has_extended_hold: false,
-            has_awaited_pipelines: false,
             read_timeout: None,
             late_namespaces: BTreeSet::new(),
         }
@@ -224,9 +218,7 @@ impl Router {
             let is_planned_move = worker.routes.is_read_only(namespace);
             let hold_timeout = match self.has_wait_timed_out {
                 true => Duration::ZERO,
-                false if self.has_extended_hold || is_planned_move => {
-                    2 * worker.server.config.hold_timeout.get()
-                }
+                false if is_planned_move => 2 * worker.server.config.hold_timeout.get(),
                 false => worker.server.config.hold_timeout.get(),
             };
             let start_time = match &self.long_hold {

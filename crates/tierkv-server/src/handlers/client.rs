@@ -12,7 +12,7 @@ use super::library::Library;
 use super::{HandlerResult, Refusal, Session, get_keyword, refuse_subcommand};
 use crate::monitoring::{COMPATIBLE_REDIS_VERSION, get_mode_name};
 use crate::security::{DEFAULT_USER_NAME, GuessResult, MAX_READ_TIMEOUT, User, UserRole};
-use crate::worker::Worker;
+use crate::worker::{Port, Worker};
 
 /// The connection closes after this many wrong passwords, so that guesses cannot be pipelined.
 const MAX_AUTHENTICATION_FAILURES: u32 = 5;
@@ -58,12 +58,6 @@ pub(crate) struct ClientInfo {
 }
 
 impl ClientInfo {
-    /// Returns whether this is a connection of Valkey GLIDE, which loses the order of a pipeline if
-    /// a node in its slot map stops. Users can rename the library, but not its management connection.
-    pub fn needs_topology_reload(&self) -> bool {
-        self.get_library() == Library::Glide || self.name == "glide_management_connection"
-    }
-
     /// The known behaviors are those of cluster clients, so none applies to the non-cluster endpoint.
     fn get_library(&self) -> Library {
         if self.is_proxied { Library::Unnamed } else { Library::from_name(&self.library_name) }
@@ -162,7 +156,7 @@ impl Session {
 
     /// Returns to the state of a new connection.
     pub(super) fn reset_state(&mut self) {
-        (self.protocol, self.transaction) = Default::default();
+        (self.protocol, self.transaction, self.has_direct_routing) = Default::default();
         self.take_watches();
         self.set_client_name(String::new());
         self.update_client_info(|info| info.protocol = Protocol::default());
@@ -294,7 +288,7 @@ impl Session {
 
     fn write_hello_reply(&mut self) {
         let (client_id, version) = (self.client_id as i64, get_protocol_version(self.protocol));
-        let mode = get_mode_name(self.proxy.is_some());
+        let mode = get_mode_name(self.port == Port::Proxy);
         let mut writer = self.get_writer();
         writer.write_map_header(7);
         for text in ["server", "tierkv", "version", COMPATIBLE_REDIS_VERSION] {
@@ -311,7 +305,7 @@ impl Session {
     }
 
     pub(super) fn run_client_command(&mut self, arguments: Arguments<'_>) -> HandlerResult<()> {
-        const SUBCOMMANDS: [&str; 8] = [
+        const SUBCOMMANDS: [&str; 9] = [
             "id",
             "getname",
             "setname",
@@ -320,6 +314,7 @@ impl Session {
             "list",
             "maint_notifications",
             "readtimeout",
+            "routing",
         ];
         let (client_id, mut text) = (self.client_id, String::new());
         match (&*get_keyword(arguments, 1), arguments.len()) {
@@ -353,19 +348,9 @@ impl Session {
                 self.watch_guard.set_library(
                     Library::from_name(&name),
                     &version,
-                    self.proxy.is_some(),
+                    self.port == Port::Proxy,
                 );
                 self.replies.redirect_filter.ends_watches = self.library == Library::RedisPy;
-                self.replies.redirect_filter.local_address =
-                    self.library.needs_redirect_to_reconnect().then(|| {
-                        self.worker.server.cluster.get_client_support().get_local_address().into()
-                    });
-                self.replies.redirect_filter.has_separate_read_port =
-                    self.library.reorders_retries()
-                        && self.worker.server.cluster.get_client_support().has_replica_port();
-                self.router.has_awaited_pipelines = self.library.awaits_pipelines();
-                self.router.has_extended_hold = self.library.reorders_retries();
-                self.replies.redirect_filter.refuses_try_again = self.library.reorders_retries();
                 self.get_writer().write_ok();
             }
             // The options select how to name a replacement endpoint, which is never announced.
@@ -375,6 +360,14 @@ impl Session {
                     "off" => false,
                     _ => return Err(Refusal::Fixed("ERR expected OFF, or ON with RESP3")),
                 };
+                self.get_writer().write_ok();
+            }
+            // The client declares that it keeps the order of its own writes after a redirect.
+            ("routing", 3) => {
+                if get_keyword(arguments, 2) != "direct" {
+                    return Err(Refusal::Fixed("ERR expected CLIENT ROUTING DIRECT"));
+                }
+                self.has_direct_routing = true;
                 self.get_writer().write_ok();
             }
             ("tracking" | "caching", _) => return Err(Refusal::Fixed(NO_TRACKING_ERROR)),

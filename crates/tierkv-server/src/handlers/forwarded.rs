@@ -47,6 +47,7 @@ impl Session {
     pub fn for_link(worker: Arc<Worker>) -> Self {
         let mut session = Self::with_client_id(worker, "link".into(), Instant::now(), 0);
         session.user = Users::default().get_initial_user();
+        session.has_direct_routing = true;
         session
     }
 

@@ -5,6 +5,7 @@
 mod administration;
 mod client;
 mod cold_rows;
+mod direct_port;
 mod erasure;
 mod forwarded;
 mod generation;
@@ -16,7 +17,6 @@ mod lost_watches;
 mod proxy;
 pub(crate) mod read;
 mod read_transaction;
-mod split_pipeline;
 mod topology;
 mod transaction;
 mod transaction_work;
@@ -28,7 +28,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tierkv_cache::Guard;
-use tierkv_cluster::SlotMapVersion;
 use tierkv_commands::{
     Arguments, CommandError, CommandId, CommandKind, Protocol, ProtocolError, ReplyWriter, Role,
 };
@@ -49,7 +48,7 @@ use crate::connection::{
 use crate::failure::Failure;
 use crate::monitoring::CommandLabel;
 use crate::security::{User, UserRole};
-use crate::worker::Worker;
+use crate::worker::{Port, Worker};
 
 pub(crate) enum Flow {
     /// The command has its entry in the reply queue.
@@ -84,10 +83,11 @@ pub(crate) struct Session {
     pub write_gate: WriteGate,
     /// Present while a `FLUSHALL` runs.
     pub client_checks: Option<Box<ClientChecks>>,
-    /// Present on the non-cluster endpoint.
+    pub port: Port,
+    /// Present on the endpoint and the shard port.
     pub proxy: Option<Box<Proxy>>,
-    /// The connection belongs to the replica port.
-    pub is_read_only: bool,
+    /// Set by `CLIENT ROUTING DIRECT`.
+    has_direct_routing: bool,
     pub load_gate: LoadGate,
     pub reply_gate: ReplyGate,
     /// No further command starts; the connection closes once the earlier ones are answered.
@@ -100,15 +100,11 @@ pub(crate) struct Session {
     pub guess_wait: Option<GuessWait>,
     protocol: Protocol,
     library: Library,
-    /// The version when the connection opened, or last loaded the slot map.
-    slot_map_version: SlotMapVersion,
     /// Set by `CLIENT MAINT_NOTIFICATIONS ON`.
     accepts_notifications: bool,
     transaction: Option<Box<OpenTransaction>>,
     watched_keys: WatchedKeys,
     watch_guard: WatchGuard,
-    /// The latest write that passed the order check. If it is blocked, it must not arrive a second time.
-    order_checked_sequence: Option<u64>,
     read_sequence: tierkv_engine::ReadSequence,
     /// A command without a key is running, and later commands wait for it.
     is_behind_barrier: bool,
@@ -135,13 +131,13 @@ impl Session {
             client_id,
             write_gate: WriteGate::new(client_id, connect_time, incarnation),
             router: Router::new(worker.clone()),
-            slot_map_version: worker.server.cluster.get_client_support().get_slot_map_version(),
             replies: ReplyQueue::new(read::get_max_reply_bytes(&worker.server.client_memory)),
             worker,
             peer_address,
             client_checks: None,
             proxy: None,
-            is_read_only: false,
+            port: Port::Cluster,
+            has_direct_routing: false,
             load_gate: LoadGate::default(),
             reply_gate: ReplyGate::default(),
             is_closing: false,
@@ -156,7 +152,6 @@ impl Session {
             watched_keys: WatchedKeys::default(),
             read_sequence: Default::default(),
             watch_guard: WatchGuard::new(connect_time),
-            order_checked_sequence: None,
             is_behind_barrier: false,
             waited_sequences: 0..0,
         }
@@ -202,13 +197,6 @@ impl Session {
             Ok(()) if request.command.kind == CommandKind::Read => {
                 self.start_read(request, cache_guard)
             }
-            Ok(())
-                if self.library.splits_pipelines()
-                    && request.command.role == Role::Write
-                    && request.key_count > 0 =>
-            {
-                self.start_order_checked_write(request)
-            }
             Ok(()) if request.command.is_write() => self.start_write(request),
             Ok(()) => self.start_other_command(request),
         };
@@ -237,7 +225,8 @@ impl Session {
             Role::Write => UserRole::Write,
             Role::Admin => UserRole::Admin,
         };
-        self.require_role(required_role, request.command.name)
+        self.require_role(required_role, request.command.name)?;
+        if required_role == UserRole::Read { Ok(()) } else { self.check_direct_write(request) }
     }
 
     #[inline]
@@ -245,10 +234,6 @@ impl Session {
         match &self.user {
             Some(user) if user.is_revoked() => {
                 Err(Refusal::Fixed("NOAUTH This user was changed or removed."))
-            }
-            // After `MOVED` or `READONLY`, a client would resend the write behind its later ones.
-            Some(_) if role > UserRole::Read && self.is_read_only => {
-                Err(Refusal::Fixed("UNAVAILABLE replica_listen serves only reads"))
             }
             Some(user) if user.role >= role => Ok(()),
             Some(User { name, .. }) => Err(Refusal::Formatted(format!(
@@ -292,7 +277,8 @@ impl Session {
             CommandId::Cluster => self.run_cluster_command(arguments)?,
             CommandId::SlowLog => self.run_slowlog_command(arguments)?,
             CommandId::Info => {
-                let text = self.worker.server.render_info(arguments.skip(1), self.proxy.is_some());
+                let text =
+                    self.worker.server.render_info(arguments.skip(1), self.port == Port::Proxy);
                 self.get_writer().write_verbatim(text);
             }
             CommandId::Command => {

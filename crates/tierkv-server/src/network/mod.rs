@@ -44,10 +44,8 @@ pub struct NetworkConfig {
     pub listen: SocketAddr,
     /// The address of the non-cluster endpoint.
     pub proxy_listen: SocketAddr,
-    /// The address of [`Port::Replica`]. It keeps the reads of a multiplexed cluster client from
-    /// waiting for its writes. It is off because some clients connect to every listed address, so
-    /// turn it on where they all reach it. See `journal/replica-port.md`.
-    pub replica_listen: Option<SocketAddr>,
+    /// The address of [`Port::Shard`], if that is open.
+    pub shard_listen: Option<SocketAddr>,
     /// The address of `/metrics`, `/healthz` and `/readyz`.
     pub http_listen: SocketAddr,
     pub thread_count: usize,
@@ -66,7 +64,7 @@ impl Default for NetworkConfig {
         Self {
             listen: free_port,
             proxy_listen: free_port,
-            replica_listen: None,
+            shard_listen: None,
             http_listen: free_port,
             thread_count: 1,
             io_backend: IoBackend::default(),
@@ -82,10 +80,7 @@ impl NetworkConfig {
         let is_authenticated = users.is_authentication_required()
             || self.tls.as_ref().is_some_and(|tls| tls.client_ca_file.is_some());
         let is_exposed = |address: &SocketAddr| !address.ip().to_canonical().is_loopback();
-        match [self.listen, self.proxy_listen]
-            .into_iter()
-            .chain(self.replica_listen)
-            .find(is_exposed)
+        match [self.listen, self.proxy_listen].into_iter().chain(self.shard_listen).find(is_exposed)
         {
             Some(address) if !is_authenticated && !self.allow_unauthenticated => {
                 Err(NetworkError::Unauthenticated { address })
@@ -118,7 +113,7 @@ pub struct Listeners {
     tls_acceptor: Option<SharedAcceptor>,
     client_socket: Socket,
     proxy_socket: Socket,
-    replica_socket: Option<Socket>,
+    shard_socket: Option<Socket>,
     http_socket: Socket,
 }
 
@@ -140,9 +135,9 @@ impl Listeners {
             .map(SharedAcceptor::new);
         let client_socket = bind_socket(&mut config.listen)?;
         let proxy_socket = bind_socket(&mut config.proxy_listen)?;
-        let replica_socket = config.replica_listen.as_mut().map(bind_socket).transpose()?;
+        let shard_socket = config.shard_listen.as_mut().map(bind_socket).transpose()?;
         let http_socket = bind_socket(&mut config.http_listen)?;
-        Ok(Self { config, tls_acceptor, client_socket, proxy_socket, replica_socket, http_socket })
+        Ok(Self { config, tls_acceptor, client_socket, proxy_socket, shard_socket, http_socket })
     }
 
     pub fn get_tls_acceptor(&self) -> Option<SharedAcceptor> {
@@ -177,7 +172,7 @@ impl Listeners {
         }
         let client_listener = start_listening(self.client_socket, self.config.listen)?;
         let proxy_listener = start_listening(self.proxy_socket, self.config.proxy_listen)?;
-        let replica_listener = (self.replica_socket.zip(self.config.replica_listen))
+        let shard_listener = (self.shard_socket.zip(self.config.shard_listen))
             .map(|(socket, address)| start_listening(socket, address))
             .transpose()?;
         let http_listener = start_listening(self.http_socket, self.config.http_listen)?;
@@ -185,14 +180,14 @@ impl Listeners {
         let distribute = |port, listener| {
             distribute_connections(port, listener, server.clone(), threads.clone())
         };
-        let replica_task =
-            replica_listener.map(|listener| tokio::spawn(distribute(Port::Replica, listener)));
+        let shard_task =
+            shard_listener.map(|listener| tokio::spawn(distribute(Port::Shard, listener)));
         let tasks = [
             tokio::spawn(distribute(Port::Cluster, client_listener)),
             tokio::spawn(distribute(Port::Proxy, proxy_listener)),
             tokio::spawn(serve_http(http_listener, server)),
         ];
-        let tasks = tasks.into_iter().chain(replica_task).map(AbortOnDropHandle::new);
+        let tasks = tasks.into_iter().chain(shard_task).map(AbortOnDropHandle::new);
         Ok(RunningNetwork { _tasks: tasks.collect(), _loops: loops })
     }
 }

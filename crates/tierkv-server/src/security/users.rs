@@ -36,6 +36,8 @@ pub struct User {
     /// It is off because the writer cannot tell. Set it for a batch job that one error would fail; see
     /// `journal/erase-blocks.md`.
     pub drop_erased_writes: bool,
+    /// Overrides the node's setting of this name.
+    pub direct_writes: Option<bool>,
     /// What `CLIENT READTIMEOUT` starts as on this user's connections.
     pub read_timeout: Option<Duration>,
     /// Every writing `EXEC` of this user needs a watch.
@@ -55,6 +57,7 @@ impl User {
             role,
             split_transactions: None,
             drop_erased_writes: false,
+            direct_writes: None,
             read_timeout: None,
             require_watch: false,
             is_revoked: Arc::default(),
@@ -122,6 +125,7 @@ struct UserDefinition {
     split_transactions: Option<bool>,
     #[serde(default)]
     drop_erased_writes: bool,
+    direct_writes: Option<bool>,
     role: UserRole,
     passwords: Vec<String>,
     read_timeout: Option<String>,
@@ -177,6 +181,7 @@ impl Users {
                 account.user.split_transactions = definition.split_transactions;
                 account.user.require_watch = definition.require_watch;
                 account.user.drop_erased_writes = definition.drop_erased_writes;
+                account.user.direct_writes = definition.direct_writes;
                 if let Some(text) = definition.read_timeout {
                     users.set_read_timeout(name, &text)?;
                 }
@@ -228,6 +233,7 @@ impl Users {
                     user.read_timeout,
                     user.require_watch,
                     user.drop_erased_writes,
+                    user.direct_writes,
                 )
             };
             match new_users.accounts.get_mut(name).map(|account| &mut account.user) {

@@ -88,20 +88,22 @@ async fn scan_keys(client: &mut Client, options: &str) -> (Vec<String>, usize) {
 
 #[tokio::test(start_paused = true)]
 async fn scan_and_dbsize_cover_each_key_of_the_cluster_once() {
+    check_scan_and_count::<1>(tierkv_server::Port::Cluster).await;
+    check_scan_and_count::<2>(tierkv_server::Port::Shard).await;
+}
+
+async fn check_scan_and_count<const NODE_COUNT: usize>(port: tierkv_server::Port) {
     let engine_config = EngineConfig { memtable_bytes: 64 << 10, ..EngineConfig::default() };
-    let nodes: [_; 2] = Deployment { engine_config, ..Deployment::default() }.start_nodes().await;
+    let nodes: [_; NODE_COUNT] =
+        Deployment { engine_config, ..Deployment::default() }.start_nodes().await;
     let writes: Vec<_> = (0..4000).map(|index| format!("SET key:{index} {index:0200}")).collect();
-    let (mut keys, mut match_count, mut key_count) = (Vec::new(), 0, 0);
-    for node in &nodes {
-        let mut client = node.connect();
-        client.run_pipeline(&writes).await;
-        client.run_pipeline(&["DEL key:0", "PEXPIRE key:1 1"]).await;
-        let (node_keys, page_count) = scan_keys(&mut client, "COUNT 10").await;
-        assert!(page_count > 2);
-        keys.extend(node_keys);
-        match_count += scan_keys(&mut client, "MATCH key:39??").await.0.len();
-        key_count += client.call("DBSIZE").await[1..].parse::<usize>().unwrap();
-    }
+    let mut client = nodes[0].connect_to_port(port);
+    client.run_pipeline(&writes).await;
+    client.run_pipeline(&["DEL key:0", "PEXPIRE key:1 1"]).await;
+    let (keys, page_count) = scan_keys(&mut client, "COUNT 10").await;
+    assert!(page_count > 2 * NODE_COUNT);
+    let match_count = scan_keys(&mut client, "MATCH key:39??").await.0.len();
+    let key_count = client.call("DBSIZE").await[1..].parse::<usize>().unwrap();
     let expected: BTreeSet<_> = (2..4000).map(|index| format!("key:{index}")).collect();
     assert_eq!((keys.len(), key_count, match_count), (3998, 3998, 100));
     assert_eq!(BTreeSet::from_iter(keys), expected);

@@ -432,29 +432,6 @@ async fn stopping_node_redirects_for_the_shutdown_delay() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn stopping_node_redirects_until_glide_disconnects_or_a_timeout() {
-    for (connected_seconds, expected_seconds) in [(60, 60), (200, 105)] {
-        let [node, _successor] = Deployment::default().start_nodes().await;
-        let (key, mut client) = (node.find_owned_key(), node.connect());
-        client.call("CLIENT SETINFO LIB-NAME GlidePy").await;
-        node.cluster.shut_down().await;
-        let start_time = Instant::now();
-        let drain = async {
-            node.server.drain().await;
-            start_time.elapsed().as_secs()
-        };
-        let use_stale_map = async move {
-            sleep(Duration::from_secs(59)).await;
-            let reply = client.call(&format!("GET {key}")).await;
-            sleep(Duration::from_secs(connected_seconds - 59)).await;
-            reply
-        };
-        let (drain_seconds, reply) = tokio::join!(drain, use_stale_map);
-        assert_eq!((get_code(&reply), drain_seconds), ("-MOVED", expected_seconds));
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn stopping_node_announces_the_new_owners_to_clients_that_asked() {
     let [node, successor] = Deployment::default().start_nodes().await;
     let (mut subscriber, mut other_client) = (node.connect(), node.connect());

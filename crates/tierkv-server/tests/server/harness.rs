@@ -42,7 +42,8 @@ pub struct Deployment {
     pub features: FeatureSet,
     pub row_cache_bytes: usize,
     pub disk_cache_bytes: u64,
-    pub replica_port: Option<u16>,
+    /// Replaces that of `server_config`. It is on, because most tests write to an owner.
+    pub direct_writes: bool,
     /// Shared by all nodes. Otherwise each uses its element of `node_envs`.
     pub env: Option<Env>,
     /// Created with the store, so that their clocks agree with it.
@@ -63,7 +64,7 @@ impl Default for Deployment {
             features: FeatureSet::SUPPORTED,
             row_cache_bytes: 64 << 20,
             disk_cache_bytes: 0,
-            replica_port: None,
+            direct_writes: true,
             env: None,
             node_envs: (0..16).map(Env::for_test).collect(),
         }
@@ -96,11 +97,12 @@ impl Deployment {
         let address = format!("127.0.0.1:{}", 7000 + index);
         let peer_address = SocketAddr::from(([127, 0, 0, 1], 8000 + index));
         let config = ClusterConfig::new(format!("node-{index}"), &address, peer_address);
-        let config = ClusterConfig { replica_port: self.replica_port, ..config };
         let network = self.network.create_endpoint(peer_address);
         let context = ClusterContext { engine: engine.clone(), network, directory };
         let cluster = Cluster::start(context, config).await.unwrap();
-        let server = Server::new(env, engine.clone(), cluster.clone(), self.server_config.clone());
+        let config =
+            ServerConfig { direct_writes: self.direct_writes, ..self.server_config.clone() };
+        let server = Server::new(env, engine.clone(), cluster.clone(), config);
         let worker = server.create_worker().await.unwrap();
         Node { server, engine, cluster, disk, backend, address, peer_address, worker }
     }

@@ -1,6 +1,5 @@
-//! `SCAN`, `DBSIZE` and `FLUSHALL` around moves, with stale slot maps and in partitions.
+//! `SCAN`, `DBSIZE` and `FLUSHALL` around moves and in partitions.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tierkv_runtime::Env;
@@ -12,7 +11,6 @@ use crate::client::Client;
 use crate::harness::{Deployment, Node, wait_until};
 
 const KEY_COUNT: usize = 600;
-const STALE_MAP_ERROR: &str = "-UNAVAILABLE slots may have moved";
 
 fn create_deployment() -> Deployment {
     let server_config = ServerConfig { allow_flush: true, ..ServerConfig::default() };
@@ -59,21 +57,22 @@ async fn finish_scan(client: &mut Client, mut cursor: u64, keys: &mut Vec<String
     }
 }
 
-fn sort_distinct(keys: Vec<String>) -> Vec<String> {
-    BTreeSet::from_iter(keys).into_iter().collect()
-}
-
 #[tokio::test(start_paused = true)]
-async fn new_client_gets_each_key_once_after_a_move() {
+async fn shard_port_lists_and_counts_each_key_once_around_a_join_and_a_stop() {
     let deployment = create_deployment();
     let nodes: [_; 2] = deployment.start_nodes().await;
     let (expected, mut keys) = (write_keys(&nodes).await, Vec::new());
+    let mut client = nodes[0].connect_to_port(Port::Shard);
+    let cursor = scan_page(&mut client, 0, &mut keys).await;
     let added = add_node(&deployment, &nodes).await;
-    for node in nodes.iter().chain([&added]) {
-        finish_scan(&mut node.connect(), 0, &mut keys).await;
-    }
+    assert_eq!(client.call("DBSIZE").await, format!(":{KEY_COUNT}"));
+    // The load balancer gives each connection of a pool to another node.
+    let cursor = scan_page(&mut added.connect_to_port(Port::Shard), cursor, &mut keys).await;
+    nodes[1].cluster.shut_down().await;
+    finish_scan(&mut client, cursor, &mut keys).await;
     keys.sort();
     assert_eq!(keys, expected);
+    assert_eq!(client.call("DBSIZE").await, format!(":{KEY_COUNT}"));
 }
 
 #[tokio::test(start_paused = true)]
@@ -87,78 +86,16 @@ async fn scan_continues_in_a_namespace_that_has_moved_and_omits_its_deleted_keys
     nodes[0].cluster.drain().await.unwrap();
     let deleted_key = expected.remove(expected.iter().position(|key| !keys.contains(key)).unwrap());
     assert_eq!(added.connect().call(&format!("DEL {deleted_key}")).await, ":1");
-    finish_scan(&mut nodes[0].connect(), cursor, &mut keys).await;
+    nodes[0].connect().check_pipeline(&[(&format!("SCAN {cursor}"), "-ERR the direct port")]).await;
+    finish_scan(&mut nodes[0].connect_to_port(Port::Shard), cursor, &mut keys).await;
     keys.sort();
     assert_eq!(keys, expected);
-    added.connect().check_pipeline(&[(&format!("SCAN {cursor}"), "-ERR invalid cursor")]).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn client_whose_map_lacks_a_node_gets_all_keys_and_no_partial_count() {
-    let deployment = create_deployment();
-    let nodes: [_; 2] = deployment.start_nodes().await;
-    let (expected, mut keys) = (write_keys(&nodes).await, Vec::new());
-    let mut old_connection = nodes[0].connect();
-    old_connection.call("CLUSTER SLOTS").await;
-    let _added = add_node(&deployment, &nodes).await;
-    sleep(Duration::from_secs(200)).await;
-
-    // The pool gives the later pages, and the other node, a new connection.
-    let cursor = scan_page(&mut old_connection, 0, &mut keys).await;
-    finish_scan(&mut nodes[0].connect(), cursor, &mut keys).await;
-    finish_scan(&mut nodes[1].connect(), 0, &mut keys).await;
-    assert_eq!(sort_distinct(keys), expected);
-
-    old_connection.check_pipeline(&[("DBSIZE", STALE_MAP_ERROR); 2]).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn client_that_kept_its_map_but_no_connection_gets_all_keys_and_no_partial_count() {
-    let deployment = create_deployment();
-    let nodes: [_; 2] = deployment.start_nodes().await;
-    let (expected, mut keys) = (write_keys(&nodes).await, Vec::new());
-    nodes[0].connect().call("CLUSTER SLOTS").await;
-    let _added = add_node(&deployment, &nodes).await;
-    sleep(Duration::from_secs(200)).await;
-    for node in &nodes {
-        finish_scan(&mut node.connect(), 0, &mut keys).await;
-        node.connect().check_pipeline(&[("DBSIZE", STALE_MAP_ERROR)]).await;
-    }
-    assert_eq!(sort_distinct(keys), expected);
-}
-
-#[tokio::test(start_paused = true)]
-async fn client_whose_map_came_from_a_stopped_node_gets_all_keys() {
-    let deployment = create_deployment();
-    let nodes: [_; 2] = deployment.start_nodes().await;
-    let (expected, mut keys) = (write_keys(&nodes).await, Vec::new());
-    nodes[1].cluster.shut_down().await;
-    assert!(nodes[1].connect().call("CLUSTER SLOTS").await.starts_with("*[*[:0 :16383 "));
-    let added = deployment.start_node(2).await;
-    sleep(Duration::from_secs(200)).await;
-    assert!(!added.cluster.list_owned_namespaces().is_empty());
-    finish_scan(&mut nodes[0].connect(), 0, &mut keys).await;
-    assert_eq!(sort_distinct(keys), expected);
-}
-
-#[tokio::test(start_paused = true)]
-async fn count_fails_on_both_sides_of_a_drain() {
-    let nodes: [_; 2] = create_deployment().start_nodes().await;
-    let mut clients = nodes.each_ref().map(Node::connect);
-    for client in &mut clients {
-        assert_eq!(client.call("DBSIZE").await, ":0");
-    }
-    nodes[1].cluster.drain().await.unwrap();
-    sleep(Duration::from_secs(1)).await;
-    for client in &mut clients {
-        client.check_pipeline(&[("DBSIZE", STALE_MAP_ERROR)]).await;
-    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn scan_of_a_former_owner_lists_a_key_whose_renewal_is_queued() {
     let [former, owner] = create_deployment().start_nodes().await;
-    let (key, mut scanner) = (former.find_owned_key(), former.connect());
+    let (key, mut scanner) = (former.find_owned_key(), former.connect_to_port(Port::Shard));
     scanner.call("SCAN 0").await;
     former.cluster.drain().await.unwrap();
     let (mut writer, mut keys) = (owner.connect(), Vec::new());
@@ -189,25 +126,27 @@ async fn scan_and_count_fit_into_small_client_buffers() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn count_fails_while_a_move_is_pending() {
-    let deployment = create_deployment();
-    let [node] = deployment.start_nodes().await;
-    let _added = deployment.start_node(1).await;
-    wait_until(|| !node.cluster.get_status().is_converged).await;
-    node.connect().check_pipeline(&[("DBSIZE", "-UNAVAILABLE namespaces are moving")]).await;
-}
-
-#[tokio::test(start_paused = true)]
 async fn scan_fails_if_it_cannot_reach_an_owner() {
     let deployment = create_deployment();
     let nodes: [_; 2] = deployment.start_nodes().await;
     deployment.network.partition(&[nodes[0].peer_address], &[nodes[1].peer_address]);
     sleep(Duration::from_secs(12)).await;
     for node in &nodes {
-        let mut client = node.connect();
-        assert!(client.call("CLUSTER SLOTS").await.starts_with("*[*[:0 :16383 "));
-        client.check_pipeline(&[("DBSIZE", "-UNAVAILABLE"), ("FLUSHALL", "-UNAVAILABLE")]).await;
-        client.check_pipeline(&[("SCAN 0", "-UNAVAILABLE")]).await;
+        for port in [Port::Cluster, Port::Shard] {
+            let mut client = node.connect_to_port(port);
+            assert!(client.call("CLUSTER SLOTS").await.starts_with("*[*[:0 :16383 "));
+            client
+                .check_pipeline(&[("DBSIZE", "-UNAVAILABLE"), ("FLUSHALL", "-UNAVAILABLE")])
+                .await;
+            let mut reply = client.call("SCAN 0").await;
+            while let Some((cursor, _)) =
+                reply.strip_prefix("*[$").and_then(|page| page.split_once(' '))
+            {
+                assert_ne!(cursor, "0", "the scan finished");
+                reply = client.call(&format!("SCAN {cursor}")).await;
+            }
+            assert!(reply.starts_with("-UNAVAILABLE"), "{reply}");
+        }
     }
 }
 
@@ -222,9 +161,7 @@ async fn flush_clears_every_owner_or_none_if_one_lacks_the_flag() {
         deployment.server_config.allow_flush = allow_flush;
         let (added, mut keys) = (add_node(&deployment, &nodes).await, Vec::new());
         nodes[0].connect().check_pipeline(&[("FLUSHALL", expected_reply)]).await;
-        for node in nodes.iter().chain([&added]) {
-            finish_scan(&mut node.connect(), 0, &mut keys).await;
-        }
+        finish_scan(&mut added.connect_to_port(Port::Shard), 0, &mut keys).await;
         assert_eq!(keys.len(), expected_count);
     }
 }

@@ -315,10 +315,15 @@ async fn cached_read_passes_writes_that_exhaust_the_client_buffers_in_an_outage(
 
 /// A client that resends the write would otherwise run it after the read.
 #[tokio::test(start_paused = true)]
-async fn held_read_does_not_run_after_a_write_that_got_try_again() {
+async fn connection_from_before_a_failover_gets_no_try_again_and_runs_no_held_read() {
+    check_connection_from_before_a_failover(Port::Proxy).await;
+    check_connection_from_before_a_failover(Port::Shard).await;
+}
+
+async fn check_connection_from_before_a_failover(port: Port) {
     let deployment = Deployment::default();
     let nodes: [Node; 3] = deployment.start_nodes().await;
-    let (mut client, key) = (nodes[0].connect_to_port(Port::Proxy), nodes[1].find_owned_key());
+    let (mut client, key) = (nodes[0].connect_to_port(port), nodes[1].find_owned_key());
     let addresses = nodes.each_ref().map(|node| node.peer_address);
     deployment.network.partition(&addresses[..1], &addresses[1..]);
     sleep(Duration::from_secs(3)).await;
@@ -326,7 +331,10 @@ async fn held_read_does_not_run_after_a_write_that_got_try_again() {
     sleep(Duration::from_millis(100)).await;
     deployment.network.heal();
     let replies = client.receive_replies(2).await;
-    assert!(replies.iter().all(|reply| reply.starts_with("-TRYAGAIN")), "{replies:?}");
+    assert!(
+        replies.iter().all(|reply| reply.starts_with("-UNAVAILABLE this connection")),
+        "{replies:?}"
+    );
 }
 
 #[tokio::test(start_paused = true)]

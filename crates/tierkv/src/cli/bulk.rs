@@ -97,7 +97,7 @@ pub fn run_import(mut args: ImportArgs, main_time: Instant) -> Result<()> {
         !args.warm || !prefix.is_empty(),
         "--warm needs --key-prefix; otherwise import first, and then run `tierkv warm --prefix PREFIX`"
     );
-    let connect = |address: &str, timeout| args.client.connect(address, timeout);
+    let connect = |address: &str, timeout| args.client.connect_for_writes(address, timeout);
     let summary = match args.bulk {
         BulkArgs {
             bulk: true,

@@ -97,6 +97,18 @@ impl ClientOptions {
             .with_context(|| format!("cannot connect to {address}"))
     }
 
+    /// Connects for a tool that keeps the order of its own writes after a redirect.
+    pub fn connect_for_writes(&self, address: &str, reply_timeout: Duration) -> Result<Connection> {
+        let mut connection = self.connect(address, reply_timeout)?;
+        match redis::cmd("CLIENT").arg("ROUTING").arg("DIRECT").exec(&mut connection) {
+            // Release 0.2.0 replies with an error, and accepts writes without the declaration.
+            Err(error) if error.code().is_none() => {
+                Err(convert_error(error).context(format!("cannot connect to {address}")))
+            }
+            _ => Ok(connection),
+        }
+    }
+
     /// Returns the most used keys of the node, each with its share of the sampled commands.
     pub fn fetch_hot_keys(&self, address: &str) -> Result<Vec<(Vec<u8>, f64)>> {
         let mut connection = self.connect(address, STATUS_TIMEOUT)?;

@@ -48,7 +48,7 @@ pub async fn run_migrate(args: MigrateArgs) -> Result<()> {
         open_connection(&Client::open(source.clone().set_addr(node))?, timeout)
             .with_context(|| format!("cannot connect to {address}"))
     };
-    let connect_target = |address: &str, timeout| args.client.connect(address, timeout);
+    let connect_target = |address: &str, timeout| args.client.connect_for_writes(address, timeout);
     let migration = Migration::connect(
         &args.options,
         (&format!("{host}:{port}"), &connect_source),

@@ -13,6 +13,7 @@ mod migrate;
 mod node;
 mod options;
 mod paths;
+mod removed_settings;
 mod serve;
 mod settings;
 mod status;

@@ -139,9 +139,12 @@ pub struct ServeOptions {
     /// Address for non-cluster clients, which serves all keys [default: --listen, port + 3000]
     #[arg(long, help_heading = "Network", value_name = "HOST:PORT", value_parser = resolve_address)]
     pub proxy_listen: Option<SocketAddr>,
-    /// Second address for reads, which cluster clients see as this node's replica [default: none]
+    /// Constant address of a load balancer for all nodes' --shard-listen. Opens the shard port, on which cluster clients can write
+    #[arg(long, help_heading = "Network", value_name = "HOST:PORT")]
+    pub shard_advertise: Option<String>,
+    /// Address of the shard port [default: --listen, port + 4000]
     #[arg(long, help_heading = "Network", value_name = "HOST:PORT", value_parser = resolve_address)]
-    pub replica_listen: Option<SocketAddr>,
+    pub shard_listen: Option<SocketAddr>,
     /// UDP and TCP address for other nodes [default: --listen, port + 1000]
     #[arg(long, help_heading = "Network", value_name = "HOST:PORT", value_parser = resolve_address)]
     pub peer_listen: Option<SocketAddr>,
@@ -177,9 +180,12 @@ pub struct ServeOptions {
     /// Enable FLUSHALL and FLUSHDB
     #[arg(long, help_heading = "Security")]
     pub allow_flush: bool,
-    /// On --proxy-listen, run deletes, MSET and MULTI with several slots as one transaction for each
+    /// On --proxy-listen and --shard-listen, run deletes, MSET and MULTI with several slots as one transaction for each
     #[arg(long, help_heading = "Security")]
     pub split_transactions: bool,
+    /// Allow writes on --listen. Only for programs that never have two unanswered commands of one key
+    #[arg(long, help_heading = "Security")]
+    pub direct_writes: bool,
 
     /// Threads that serve clients [default: the number of cores]
     #[arg(long, help_heading = "Resources", value_name = "COUNT")]
@@ -217,10 +223,6 @@ pub struct ServeOptions {
     #[arg(long, help_heading = "Timeouts", value_name = "DURATION", value_parser = parse_duration)]
     #[arg(default_value = format_duration(ServerConfig::default().shutdown_delay.get()))]
     pub shutdown_delay: Duration,
-    /// How much longer it does so while a Valkey GLIDE client has not reloaded the topology
-    #[arg(long, help_heading = "Timeouts", value_name = "DURATION", value_parser = parse_duration)]
-    #[arg(default_value = format_duration(ServerConfig::default().topology_reload_timeout.get()))]
-    pub topology_reload_timeout: Duration,
     /// Interval of heartbeats between nodes
     #[arg(long, help_heading = "Timeouts", value_name = "DURATION", value_parser = parse_positive_duration)]
     #[arg(default_value = format_duration(get_cluster_defaults().heartbeat_interval.get()))]

@@ -13,6 +13,7 @@ use clap::builder::BoolishValueParser;
 use clap::{Arg, ArgAction, ArgMatches, Args, Command, FromArgMatches};
 
 use super::options::{ServeOptions, StoreOptions};
+use super::removed_settings::{REMOVED_SETTINGS, refuse_removed_setting};
 
 const VARIABLE_PREFIX: &str = "TIERKV_";
 const PASSWORD_VARIABLE: &str = "TIERKV_PASSWORD";
@@ -70,6 +71,7 @@ fn check_value(arg: &Arg, value: &str) -> Result<()> {
 }
 
 fn find_arg<'a>(args: &'a [Arg], key: &str) -> Result<&'a Arg> {
+    refuse_removed_setting(key)?;
     let candidates = || args.iter().filter(|arg| arg.get_id() != CONFIG_KEY);
     candidates().find(|arg| arg.get_id() == key).ok_or_else(|| {
         let get_similarity = |arg: &Arg| strsim::jaro(arg.get_id().as_str(), &key.to_lowercase());
@@ -145,10 +147,29 @@ pub fn list_unknown_variables() -> Vec<String> {
     names.filter(|name| name.starts_with(VARIABLE_PREFIX) && !is_known(name)).collect()
 }
 
+/// Refuses a removed setting among the flags and variables of `serve`. `find_arg` does so for files.
+fn refuse_removed_flags_and_variables(arguments: &[OsString]) -> Result<()> {
+    for flag in arguments.iter().filter_map(|argument| argument.to_str()?.split('=').next()) {
+        if let Some(name) = flag.strip_prefix("--") {
+            refuse_removed_setting(&name.replace('-', "_")).context(flag.to_owned())?;
+        }
+    }
+    for (key, _) in REMOVED_SETTINGS {
+        let name = get_variable_name(key);
+        if read_variable(&name)?.is_some() {
+            refuse_removed_setting(key).context(name)?;
+        }
+    }
+    Ok(())
+}
+
 /// Applies variables and the configuration file to the subcommand that `arguments` select.
 /// `serve` takes all settings; other commands with a store take those that locate it, and
 /// `init` also `erase_block`.
 pub fn apply_settings(command: Command, arguments: &[OsString]) -> Result<Command> {
+    if arguments.get(1).is_some_and(|subcommand| subcommand == "serve") {
+        refuse_removed_flags_and_variables(arguments)?;
+    }
     let command = command.mut_subcommand("serve", |serve| serve.mut_args(allow_switch_value));
     match command.clone().ignore_errors(true).try_get_matches_from(arguments) {
         Ok(matches) => apply_to_selected_command(command, &matches),

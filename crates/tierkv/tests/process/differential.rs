@@ -2,6 +2,7 @@
 
 use tierkv_commands::Protocol;
 use tierkv_differential::{Connection, ValkeyServer, Workload, compare_targets};
+use tierkv_testkit::client::DIRECT_ROUTING_COMMAND;
 
 use crate::harness::Cluster;
 
@@ -14,12 +15,12 @@ fn random_commands_match_valkey_across_flushes_and_compactions() {
     let valkey = ValkeyServer::start().unwrap();
     for (seed, protocol) in (0..).zip([Protocol::Resp2, Protocol::Resp3].repeat(2)) {
         let mut expected = valkey.connect(protocol).unwrap();
-        let mut actual = Connection::connect(cluster.get_address(0), protocol).unwrap();
-        for uses_collections in [false, true] {
-            let workload = Workload { uses_collections, ..Workload::new(seed, 5000) };
-            let result = compare_targets(&mut expected, &mut actual, workload);
-            result.unwrap_or_else(|error| panic!("seed {seed}, {protocol:?}: {error}"));
-        }
+        let address =
+            if seed < 2 { cluster.get_endpoint_address(0) } else { cluster.get_address(0) };
+        let mut actual = Connection::connect(address, protocol).unwrap();
+        actual.call(&DIRECT_ROUTING_COMMAND).unwrap();
+        let result = compare_targets(&mut expected, &mut actual, Workload::new(seed, 5000));
+        result.unwrap_or_else(|error| panic!("seed {seed}, {protocol:?}: {error}"));
     }
     assert!(cluster.sum_statistic(crate::durability::COMPACTION_STEPS) > 0);
 }

@@ -9,7 +9,7 @@ use tierkv_testkit::client::{Client, Reply};
 use crate::harness::{Cluster, connect, create_command, wait_until};
 
 fn connect_to_node(cluster: &Cluster) -> Client {
-    connect(cluster.get_address(0).parse().unwrap()).unwrap()
+    connect(cluster.get_endpoint_address(0).parse().unwrap()).unwrap()
 }
 
 fn format_reply(reply: &Reply) -> String {

@@ -31,10 +31,18 @@ fn latency_includes_the_wait_in_the_socket() {
 
 #[test]
 fn status_and_top_name_the_hot_slot_and_the_reads_behind_commits() {
-    let cluster = Cluster::start(2, 2, "");
-    let mut client = cluster.create_client();
-    let mut commands = vec![vec!["GET".to_owned(), "foo".to_owned()]; 5000];
-    commands[0] = ["SET", "foo", "1"].map(Into::into).into();
+    let cluster = Cluster::start(2, 2, "--direct-writes");
+    let clients = [0, 1].map(|index| connect(cluster.get_address(index).parse().unwrap()).unwrap());
+    let owner = clients.into_iter().find_map(|mut client| {
+        let reply = client.execute(&["SET", "foo", "1"]).unwrap();
+        (reply.as_text() == Some("OK")).then_some(client)
+    });
+    let (mut client, commands) =
+        (owner.unwrap(), format!("SET foo 1\r\n{}", "GET foo\r\n".repeat(4999)));
+    let mut run_pipeline = || {
+        client.send(commands.as_bytes()).unwrap();
+        (0..5000).for_each(|_| drop(client.receive().unwrap()));
+    };
     let expected = [
         "slot 12182 is hot, with 100%",
         "for a write on the same connection",
@@ -42,7 +50,7 @@ fn status_and_top_name_the_hot_slot_and_the_reads_behind_commits() {
         env!("CARGO_PKG_VERSION"),
     ];
     wait_until("status names the slot", || {
-        client.run_commands(&commands);
+        run_pipeline();
         let status = run_tool(&cluster, &["status"]);
         expected.iter().all(|text| status.contains(text))
     });
@@ -52,7 +60,7 @@ fn status_and_top_name_the_hot_slot_and_the_reads_behind_commits() {
             command.args(["top", "--once", "--keys", "--address", &cluster.get_address(0)]);
             let top = scope.spawn(move || run_to_success(&mut command));
             while !top.is_finished() {
-                client.run_commands(&commands);
+                run_pipeline();
             }
             top.join().unwrap()
         });

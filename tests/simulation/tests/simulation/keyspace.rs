@@ -1,11 +1,10 @@
-//! `SCAN` and `FLUSHALL` of a client whose slot map lacks a node that has returned.
+//! `SCAN` and `FLUSHALL` around moves.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use tierkv_cluster::NetworkFaults;
 use tierkv_history::{Operation, Outcome, Response};
-use tierkv_runtime::instrument::is_bug_planted;
 use tierkv_simulation::client::Client;
 use tierkv_simulation::keyspace::{ClusterScan, flush_keys, load_slot_map};
 use tierkv_simulation::parameters::{ClockMode, Parameters};
@@ -49,56 +48,32 @@ async fn load_map_without_a_node(world: &Arc<World>) -> (Client, Vec<Arc<Process
     (client, processes)
 }
 
-/// The node returns after `scanned_count` nodes have been scanned, and the scan continues `delay` later.
-async fn scan_around_a_failback(world: Arc<World>, scanned_count: usize, delay: Duration) {
+/// The node returns after `page_count` pages, and the scan continues `delay` later on another node.
+async fn scan_around_a_failback(world: Arc<World>, page_count: usize, delay: Duration) {
     let (mut client, processes) = load_map_without_a_node(&world).await;
     let mut scan = ClusterScan::new(&client);
-    for (index, process) in processes.iter().enumerate() {
-        if index == scanned_count {
-            world.start_node(RETURNING_NODE);
-            world.wait_until_converged().await;
-            sleep(delay).await;
-        }
-        scan.scan_node(&mut client, process).await.unwrap();
+    for _ in 0..page_count {
+        assert!(!scan.read_page(&mut client, &processes[0]).await.unwrap());
     }
+    world.start_node(RETURNING_NODE);
+    world.wait_until_converged().await;
+    sleep(delay).await;
+    scan.scan_through_node(&mut client, &processes[1]).await.unwrap();
     scan.record_absent_keys(&client);
 }
 
 #[test]
 fn scan_with_a_stale_slot_map_is_complete() {
-    check_scenario(create_keyspace_parameters(6), |world| {
-        scan_around_a_failback(world, 0, Duration::ZERO)
-    });
-    let run = |world| scan_around_a_failback(world, 0, 6 * SECOND);
-    check_scenario(create_keyspace_parameters(6), run);
+    let parameters = || create_keyspace_parameters(6);
+    check_scenario(parameters(), |world| scan_around_a_failback(world, 0, Duration::ZERO));
+    check_scenario(parameters(), |world| scan_around_a_failback(world, 0, 6 * SECOND));
 }
 
 #[test]
 fn scan_across_a_failback_is_complete() {
-    check_scenario(create_keyspace_parameters(6), |world| {
-        scan_around_a_failback(world, 1, Duration::ZERO)
-    });
-    check_scenario(create_keyspace_parameters(6), |world| {
-        scan_around_a_failback(world, 1, 6 * SECOND)
-    });
-}
-
-/// The client has the addresses of the nodes without a slot map, so only its scan shows what it has seen.
-#[test]
-fn scan_of_configured_nodes_across_a_drain_is_complete() {
-    async fn run(world: Arc<World>) {
-        start_without_a_node(&world).await;
-        let (mut client, second) = (Client::new(&world), world.get_process(1));
-        let mut scan = ClusterScan::new(&client);
-        scan.scan_node(&mut client, &world.get_process(0)).await.unwrap();
-        second.get_node().unwrap().cluster.drain().await.unwrap();
-        sleep(SECOND).await;
-        scan.scan_node(&mut client, &second).await.unwrap();
-        scan.record_absent_keys(&client);
-    }
-    for bug in ["no_scan_announcement", "scan_current_owner_only"] {
-        check_rule(bug, create_keyspace_parameters(6), run);
-    }
+    let parameters = || create_keyspace_parameters(6);
+    check_scenario(parameters(), |world| scan_around_a_failback(world, 3, Duration::ZERO));
+    check_scenario(parameters(), |world| scan_around_a_failback(world, 3, 6 * SECOND));
 }
 
 #[test]
@@ -164,44 +139,21 @@ async fn start_without_a_node(world: &Arc<World>) {
 
 /// A node that no peer has answered yet gives all slots to itself.
 #[test]
-fn scan_with_the_map_of_an_unrecognized_node_is_complete() {
-    async fn run(world: Arc<World>) {
+fn unrecognized_node_neither_scans_nor_counts_on_its_direct_port() {
+    check_scenario(create_keyspace_parameters(6), |world| async move {
         start_without_a_node(&world).await;
         world.network.set_faults(NetworkFaults { loss_probability: 1.0, ..Default::default() });
         world.start_node(RETURNING_NODE);
         let (mut client, process) = (Client::new(&world), world.get_process(RETURNING_NODE));
         world.wait_until("the start", || process.get_node().is_some()).await;
         assert_eq!(load_slot_map(&mut client, &process).await.unwrap().len(), 1);
-        world.network.set_faults(world.get_healthy_network());
-        world.wait_until_converged().await;
-        let mut scan = ClusterScan::new(&client);
-        scan.scan_node(&mut client, &process).await.unwrap();
-        scan.record_absent_keys(&client);
-        let replies = client.send_commands(&process, &["DBSIZE".into()]).await.unwrap();
-        assert!(matches!(replies[0].0, Reply::Error(_)) || is_bug_planted("ignore_sent_slot_maps"));
-    }
-    for bug in ["ignore_sent_slot_maps", "trust_client_slot_map"] {
-        check_rule(bug, create_keyspace_parameters(6), run);
-    }
-}
-
-/// The client opens its connections only after a node has joined for the first time.
-#[test]
-fn scan_with_a_map_from_just_before_a_join_is_complete() {
-    async fn run(world: Arc<World>) {
-        start_without_a_node(&world).await;
-        let seed = world.get_process(0);
-        let processes = load_slot_map(&mut Client::new(&world), &seed).await.unwrap();
-        world.start_node(RETURNING_NODE);
-        world.wait_until_converged().await;
-        let mut client = Client::new(&world);
-        let mut scan = ClusterScan::new(&client);
-        for process in processes {
-            scan.scan_node(&mut client, &process).await.unwrap();
+        for _ in 0..2 {
+            let replies = client.send_commands(&process, &["DBSIZE".into(), "SCAN 0".into()]).await;
+            assert!(matches!(replies.unwrap()[..], [(Reply::Error(_), _), (Reply::Error(_), _)]));
+            world.network.set_faults(world.get_healthy_network());
+            world.wait_until_converged().await;
         }
-        scan.record_absent_keys(&client);
-    }
-    check_rule("ignore_sent_slot_maps", create_keyspace_parameters(6), run);
+    });
 }
 
 #[test]
@@ -213,20 +165,20 @@ fn scan_with_a_long_pause_across_a_drain_is_complete() {
         sleep(6 * SECOND).await;
         assert_eq!(load_slot_map(&mut client, &second).await.unwrap().len(), 2);
         let mut scan = ClusterScan::new(&client);
-        scan.scan_node(&mut client, &first).await.unwrap();
+        assert!(!scan.read_page(&mut client, &first).await.unwrap());
         second.get_node().unwrap().cluster.drain().await.unwrap();
         sleep(80 * SECOND).await;
-        scan.scan_node(&mut client, &second).await.unwrap();
+        scan.scan_through_node(&mut client, &second).await.unwrap();
         scan.record_absent_keys(&client);
     });
 }
 
-/// Drains `scanner`, and returns a client for which it scans its former namespaces.
+/// Drains `scanner`, and returns a client that has scanned through it.
 async fn drain_during_a_scan(world: &Arc<World>, scanner: &Process) -> Client {
     sleep(6 * SECOND).await;
     let mut client = Client::new(world);
     load_slot_map(&mut client, scanner).await.unwrap();
-    ClusterScan::new(&client).scan_node(&mut client, scanner).await.unwrap();
+    ClusterScan::new(&client).scan_through_node(&mut client, scanner).await.unwrap();
     scanner.get_node().unwrap().cluster.drain().await.unwrap();
     client
 }
@@ -247,7 +199,7 @@ fn scan_does_not_see_a_delete_before_reads_at_the_owner_do() {
         let scan_and_read = async {
             sleep(SECOND / 10).await;
             let mut scan = ClusterScan::new(&scan_client);
-            scan.scan_node(&mut scan_client, &scanner).await.unwrap();
+            scan.scan_through_node(&mut scan_client, &scanner).await.unwrap();
             scan.record_absent_keys(&scan_client);
             scan_client.run_request(&owner, Request::new(hash_key, Operation::Read)).await;
         };
@@ -274,7 +226,7 @@ async fn scan_during_an_expiry(world: Arc<World>, offset_ms: i64) {
         sleep(Duration::from_millis(delay_ms)).await;
         assert_eq!(stage.client.read_key(0).await, Some(Response::Value(expected_value)));
         let mut scan = ClusterScan::new(&scan_client);
-        scan.scan_node(&mut scan_client, &scanner).await.unwrap();
+        scan.scan_through_node(&mut scan_client, &scanner).await.unwrap();
         assert_eq!(stage.client.read_key(0).await, Some(Response::Value(expected_value)));
         assert_eq!(scan.is_listed(&name), expected_value.is_some(), "SCAN disagrees with GET");
     }

@@ -67,7 +67,7 @@ impl<'a> EventLoop<'a> {
         let open_socket = |address, token| {
             let mut client = Client::connect(address, credentials, TIMEOUT)?;
             // The reply shows that the server has set up the connection, which is not to be timed.
-            client.execute(&["PING"])?;
+            client.declare_direct_routing()?;
             let stream = client.into_stream();
             stream.set_nonblocking(true)?;
             Socket::register(mio::net::TcpStream::from_std(stream), poller.get_registry(), token)

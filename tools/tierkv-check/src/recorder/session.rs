@@ -74,8 +74,8 @@ impl<'a> Session<'a> {
             Entry::Vacant(entry) => {
                 Client::connect(address, &recorder.credentials, CONNECT_TIMEOUT).and_then(
                     |mut client| {
-                        // A relay accepts connections for a dead node. The PING keeps writes to it from becoming uncertain.
-                        client.execute(&["PING"])?;
+                        // A relay accepts connections for a dead node. This round trip keeps writes to it from becoming uncertain.
+                        client.declare_direct_routing()?;
                         client.set_timeout(REPLY_TIMEOUT)?;
                         Ok(entry.insert(client))
                     },

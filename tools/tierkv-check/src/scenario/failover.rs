@@ -149,7 +149,7 @@ fn measure_failover(
 fn probe_key(target: &Target, topology: &Topology, key: &str, failed: SocketAddr) -> bool {
     let owner = topology.get_owner(get_tag_slot(key.as_bytes()));
     let write_and_read = || {
-        let mut client = target.connect(owner)?;
+        let mut client = target.connect_for_writes(owner)?;
         std::io::Result::Ok([client.execute(&["SET", key, "1"])?, client.execute(&["GET", key])?])
     };
     owner != failed && matches!(write_and_read(), Ok([Reply::Simple(_), Reply::Bulk(_)]))

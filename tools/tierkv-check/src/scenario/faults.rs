@@ -251,7 +251,8 @@ fn check_scan(
     let (before, _) = read_keys(recorder, keys);
     let (pattern, mut listed) = (format!("{{{}:*", recorder.key_prefix), BTreeSet::new());
     for &address in &target.addresses {
-        let (mut client, mut cursor) = (target.connect(address)?, "0".to_owned());
+        let (mut client, mut cursor) =
+            (target.connect(tierkv_testkit::ports::get_proxy_address(address))?, "0".to_owned());
         loop {
             let reply = client.execute(&["SCAN", &cursor, "MATCH", &pattern, "COUNT", "1000"])?;
             let Reply::Array(page) = &reply else {

@@ -83,7 +83,7 @@ fn send_flush(
     receiver: SocketAddr,
     fault: FlushFault,
 ) -> anyhow::Result<String> {
-    let mut connection = target.connect(receiver)?;
+    let mut connection = target.connect_for_writes(receiver)?;
     connection.execute(&["PING"])?;
     match fault {
         FlushFault::None => {}

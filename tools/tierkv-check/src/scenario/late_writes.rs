@@ -86,13 +86,16 @@ fn send_late_writes(
     let index = target.addresses.iter().position(|address| *address == paused);
     let index = index.context("an unknown node owns slots")?;
     let survivor = target.addresses[(index + 1) % target.addresses.len()];
-    let run_command =
-        |owner: Option<_>, name| match target.connect(owner?).ok()?.execute(&[name, KEY]) {
-            Ok(Reply::Integer(key_count)) => Some(key_count),
-            _ => None,
-        };
+    let run_command = |owner: Option<_>, name| match target
+        .connect_for_writes(owner?)
+        .ok()?
+        .execute(&[name, KEY])
+    {
+        Ok(Reply::Integer(key_count)) => Some(key_count),
+        _ => None,
+    };
     let connections = target.addresses.iter().map(|address| {
-        let mut connection = target.connect(*address)?;
+        let mut connection = target.connect_for_writes(*address)?;
         connection.execute(&["PING"]).map(|_| connection)
     });
     let mut connections = connections.collect::<Result<Vec<_>, _>>()?;

@@ -272,7 +272,7 @@ fn execute_on_counters(
     let execute = |key: &str| {
         let owner =
             target.fetch_topology(target.addresses[0])?.get_owner(get_tag_slot(key.as_bytes()));
-        anyhow::Ok(match target.connect(owner)?.execute(&create_command(key))? {
+        anyhow::Ok(match target.connect_for_writes(owner)?.execute(&create_command(key))? {
             Reply::Integer(value) => value.to_string(),
             Reply::Error(message) => {
                 if message.starts_with("UNAVAILABLE") {

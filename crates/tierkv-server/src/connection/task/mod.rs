@@ -55,10 +55,9 @@ impl<T: Transport> Connection<T> {
         connect_time: Instant,
     ) -> Self {
         let mut session = Session::new(worker.clone(), peer_address.into(), connect_time);
-        match port {
-            Port::Cluster => {}
-            Port::Proxy => session.enable_proxy(),
-            Port::Replica => session.is_read_only = true,
+        session.port = port;
+        if port != Port::Cluster {
+            session.enable_proxy();
         }
         Self {
             reader: Reader::new(&transport, connect_time),

@@ -21,8 +21,6 @@ const MAX_REDIRECT_REPETITION: Duration = Duration::from_millis(500);
 /// A backlog suggests one long pipeline, and extends the repetition up to this time. Beyond it, the
 /// repetition ends as soon as the socket is empty.
 const MAX_EXTENDED_REPETITION: Duration = Duration::from_secs(3);
-/// Replaces both limits for a client that awaits each pipeline. A withheld redirect makes it pause.
-const MAX_AWAITED_REPETITION: Duration = Duration::from_secs(600);
 /// A draining node closes a connection that has sent no command for this long.
 const DRAIN_IDLE_TIME: Duration = Duration::from_millis(500);
 /// Before a close, a pause of this length counts as the end of a pipeline with writes. It covers two
@@ -271,10 +269,8 @@ impl<T: Transport> Connection<T> {
         let is_quiet = is_input_drained
             && schedule.check_deadline(*timers.quiet_since.get_or_insert(now) + PIPELINE_GAP);
         let expiry = *timers.refusal_expiry.get_or_insert(now + MAX_REDIRECT_REPETITION);
-        let is_expired = schedule.check_deadline(match self.session.router.has_awaited_pipelines {
-            true => first_refusal_time + MAX_AWAITED_REPETITION,
-            false => expiry.min(first_refusal_time + MAX_EXTENDED_REPETITION),
-        });
+        let is_expired =
+            schedule.check_deadline(expiry.min(first_refusal_time + MAX_EXTENDED_REPETITION));
         if is_idle {
             self.session.router.clear_wait_results();
         }
@@ -287,7 +283,6 @@ impl<T: Transport> Connection<T> {
         if is_expired || (is_quiet && self.session.replies.is_empty()) {
             record_probe("server.pipeline_refusals_cleared");
             self.session.router.end_pipeline();
-            self.session.replies.redirect_filter.end_pipeline();
         }
         if is_expired || !self.has_refusals() {
             let Timers { quiet_since, refusal_expiry, first_refusal_time, .. } = &mut self.timers;

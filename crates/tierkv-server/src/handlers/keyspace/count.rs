@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use tierkv_cluster::{NamespaceGuard, SlotMapVersion};
+use tierkv_cluster::NamespaceGuard;
 use tierkv_commands::{Protocol, ReplyWriter};
 use tierkv_format::Record;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::page::{PageRequest, read_owned_page};
-use super::{MAX_PAGE_BYTES, MOVE_PENDING_ERROR, find_stable_namespaces};
+use super::{MAX_PAGE_BYTES, MOVE_PENDING_ERROR, find_local_namespace};
 use crate::connection::OperationResult;
 use crate::failure::Failure;
 use crate::worker::Worker;
@@ -20,11 +20,13 @@ const SIZE_ERROR: &str =
     "this node holds too much data for an exact count; INFO keyspace has an estimate";
 const TIMEOUT_ERROR: &str = "counting took longer than read_timeout; INFO keyspace has an estimate";
 
-pub(super) async fn count_keys(
-    worker: Arc<Worker>,
-    connection_version: SlotMapVersion,
-) -> OperationResult {
-    let guards = find_stable_namespaces(&worker, connection_version).await?;
+/// Counts all keys of a cluster that has one node.
+pub(super) async fn count_keys(worker: Arc<Worker>) -> OperationResult {
+    let (deadline, mut guards) =
+        (Instant::now() + worker.server.config.hold_timeout.get(), Vec::new());
+    for namespace in 0..worker.server.slot_map.get_namespace_count() {
+        guards.push(find_local_namespace(&worker, namespace, deadline).await?);
+    }
     count_namespace_keys(&worker, &guards, MAX_COUNTED_BYTES).await
 }
 

@@ -9,7 +9,7 @@ use tierkv_commands::{
 use tierkv_format::{Position, Record};
 
 use super::count::{MAX_COUNTED_BYTES, count_namespace_keys};
-use super::cursor::Cursor;
+use super::cursor::{decode_cursor, encode_cursor};
 use super::page::{PageRequest, read_owned_page};
 use super::scan::{get_page_bytes, render_keys};
 use crate::connection::{Cost, OperationResult, Request};
@@ -18,20 +18,12 @@ use crate::handlers::{Flow, HandlerResult, Refusal, Session, route_request};
 use crate::monitoring::CommandLabel;
 use crate::worker::Worker;
 
-pub(super) fn create_cursor(position: Position) -> Cursor {
-    Cursor { position, version_tag: 0, is_client_stale: false }
-}
-
 /// Returns the options of a `SCAN`, and the first position of its page.
 pub(in crate::handlers) fn parse_scan_start(
     arguments: Arguments<'_>,
 ) -> HandlerResult<(ScanOptions, Position)> {
     let options = ScanOptions::parse(arguments)?;
-    let start = match Cursor::from_number(options.cursor) {
-        _ if options.cursor == 0 => 0,
-        Some(cursor) if cursor == create_cursor(cursor.position) => cursor.position,
-        _ => return Err(Refusal::Fixed("ERR invalid cursor")),
-    };
+    let start = decode_cursor(options.cursor).ok_or(Refusal::Fixed("ERR invalid cursor"))?;
     Ok((options, start))
 }
 
@@ -79,7 +71,7 @@ async fn scan_page(
     let (keys, next) = read_owned_page(worker, guard, request, render).await?;
     let positions = worker.server.slot_map.get_positions(guard.get_namespace().get_id());
     let next = next.or(positions.end().checked_add(1));
-    let (cursor, mut reply) = (next.map_or(0, |next| create_cursor(next).to_number()), Vec::new());
+    let (cursor, mut reply) = (next.map_or(0, encode_cursor), Vec::new());
     write_scan_header(&mut ReplyWriter::new(&mut reply, protocol), cursor, keys.key_count);
     reply.extend_from_slice(&keys.elements);
     Ok(reply)

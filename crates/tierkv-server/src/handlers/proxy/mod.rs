@@ -17,6 +17,7 @@ use super::{Flow, HandlerResult, Refusal, Session, get_common_slot, get_keyword}
 use crate::connection::{Dispatcher, Forward, Merge, Rejection, RemoteWatch, Request, WriteKind};
 use crate::handlers::write::reject_write;
 use crate::monitoring::CommandLabel;
+use crate::worker::Port;
 
 const NOT_ATOMIC_ERROR: &str = "CROSSSLOT MSET and MULTI are atomic only within one slot, as are \
     deletes; use a pipeline without MULTI or a {hash tag}, or set split_transactions for this user to run \
@@ -39,10 +40,11 @@ pub(crate) struct Proxy {
 }
 
 impl Session {
-    /// Makes this a session of the non-cluster endpoint, before its first command.
+    /// Makes this a session of the endpoint or the shard port, before its first command.
     pub fn enable_proxy(&mut self) {
         let dispatcher = Dispatcher::new(self.worker.clone());
         self.proxy = Some(Box::new(Proxy { dispatcher, watch: None }));
+        self.replies.redirect_filter.refuses_redirects = true;
         self.update_client_info(|info| info.is_proxied = true);
     }
 
@@ -56,7 +58,9 @@ impl Session {
         let Request { command, arguments, .. } = *request;
         let server = &self.worker.server;
         let (parts, merge) = match command.id {
-            CommandId::Cluster if get_keyword(arguments, 1) != "keyslot" => {
+            CommandId::Cluster
+                if self.port == Port::Proxy && get_keyword(arguments, 1) != "keyslot" =>
+            {
                 return Err(Refusal::Fixed(NO_CLUSTER_ERROR));
             }
             CommandId::Tierkv if get_keyword(arguments, 1) == "ingest" => {

@@ -1,5 +1,6 @@
 //! `tierkv dev`: the S3 stand-in and several nodes as child processes.
 
+mod balancer;
 mod child;
 
 use std::ffi::OsString;
@@ -28,7 +29,7 @@ use super::cluster_settings::parse_erase_block;
 use super::init::{create_cluster, create_namespace_count_parser};
 use super::node::open_probe_network;
 use super::print_line;
-use super::serve::PROXY_PORT_OFFSET;
+use super::serve::{PROXY_PORT_OFFSET, SHARD_PORT_OFFSET};
 use super::settings::get_variable_name;
 use super::system::{StopSignals, get_core_count, read_machine_memory_bytes};
 
@@ -73,7 +74,16 @@ fn format_address(port: u16) -> String {
     format!("127.0.0.1:{port}")
 }
 
+/// The load balancer has the first node's default shard port, so each node uses the next one.
+fn get_shard_address(node_port: u16) -> String {
+    format_address(node_port + SHARD_PORT_OFFSET + 1)
+}
+
 impl DevArgs {
+    fn get_balancer_address(&self) -> String {
+        format_address(self.port + SHARD_PORT_OFFSET)
+    }
+
     fn list_node_ports(&self) -> std::ops::Range<u16> {
         self.port..self.port + self.nodes
     }
@@ -125,17 +135,13 @@ impl DevArgs {
             command.env_remove(name);
         }
         command.env("AWS_ACCESS_KEY_ID", CREDENTIAL).env("AWS_SECRET_ACCESS_KEY", CREDENTIAL);
-        for key in [
-            "config",
-            "advertise",
-            "peer_listen",
-            "peer_advertise",
-            "http_listen",
-            "proxy_listen",
-            "replica_listen",
-        ] {
+        for key in
+            ["config", "advertise", "peer_listen", "peer_advertise", "http_listen", "proxy_listen"]
+        {
             command.env_remove(get_variable_name(key));
         }
+        command.env(get_variable_name("shard_advertise"), self.get_balancer_address());
+        command.env(get_variable_name("shard_listen"), get_shard_address(port));
         let node_count = usize::from(self.nodes);
         let memory_bytes = read_machine_memory_bytes()? / 2 / node_count;
         let thread_count = get_core_count() / (node_count + 1);
@@ -201,18 +207,22 @@ impl DevArgs {
         let describe = |(child, address): (&Child, String)| {
             format!("  {:<12} {address:<23} pid {}\n", child.name, child.get_pid().unwrap_or(0))
         };
-        let address = format_address(self.port);
+        let (address, endpoint_port) = (format_address(self.port), self.port + PROXY_PORT_OFFSET);
         format!(
             "tierkv is ready: {} nodes serve all {SLOT_COUNT} slots in {} namespaces.\n\n{}\n\
-             Data and logs are in {}; the store is {STORE_URL}. Press Ctrl-C to stop.\n\
-             Any Redis client can use redis://{}, and a cluster client also {address}. Try:\n\n  \
-             valkey-cli -p {}\n  tierkv status --address {address}\n  tierkv bench --address {address}",
+             Data and logs are in {}; the store is {STORE_URL}. Press Ctrl-C to stop.\n\n\
+             Endpoint, for any Redis client:    redis://{}\n\
+             Shard port, for cluster clients:   {}\n\
+             Direct port, for their reads only: {address}\n\nTry:\n\n  \
+             valkey-cli -p {endpoint_port}\n  tierkv status --address {address}\n  \
+             tierkv bench --address {}",
             self.nodes,
             record.namespace_count,
             children.iter().zip(addresses).map(describe).collect::<String>(),
             self.dir.display(),
-            format_address(self.port + PROXY_PORT_OFFSET),
-            self.port + PROXY_PORT_OFFSET,
+            format_address(endpoint_port),
+            self.get_balancer_address(),
+            format_address(endpoint_port),
         )
     }
 }
@@ -242,6 +252,8 @@ async fn run_children(args: &DevArgs, children: &mut Vec<Child>) -> Result<()> {
     // Connecting would not show whether the listener is this child or another program.
     wait_until(children, |children| children[0].read_log().contains("is listening")).await?;
     let record = args.prepare_cluster().await?;
+    let shard_addresses = args.list_node_ports().map(get_shard_address).collect();
+    balancer::start_balancer(&args.get_balancer_address(), shard_addresses).await?;
     for port in args.list_node_ports() {
         // Another program on the port must not be taken for a node, nor be sent a password.
         let address = format_address(port);
@@ -268,7 +280,7 @@ async fn run_children(args: &DevArgs, children: &mut Vec<Child>) -> Result<()> {
 }
 
 pub async fn run_dev(args: DevArgs) -> Result<()> {
-    let last_port = u32::from(args.port) + u32::from(args.nodes) + u32::from(PROXY_PORT_OFFSET);
+    let last_port = u32::from(args.port) + u32::from(args.nodes) + u32::from(SHARD_PORT_OFFSET);
     ensure!(
         last_port <= u16::MAX.into(),
         "--port is too high: the nodes need ports up to {last_port}"

@@ -1,6 +1,6 @@
 //! Turns the settings of `serve` into the configuration of each layer.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use tierkv_cache::{ReadMethod, identify_location};
@@ -9,6 +9,7 @@ use tierkv_node::memory::{MemoryBudget, MemoryOverrides};
 use tierkv_node::node::NodeConfig;
 use tierkv_server::{IoBackend, NetworkConfig, TlsConfig, Users};
 
+use crate::cli::client::parse_host_and_port;
 use crate::cli::ledger_key::read_ledger_key;
 use crate::cli::options::{CommitMode, Compression, DiskIo, NetworkIo, ServeOptions};
 use crate::cli::settings::read_password_variable;
@@ -18,6 +19,7 @@ use crate::cli::values::resolve_address;
 pub const PEER_PORT_OFFSET: u16 = 1000;
 pub const HTTP_PORT_OFFSET: u16 = 2000;
 pub const PROXY_PORT_OFFSET: u16 = 3000;
+pub const SHARD_PORT_OFFSET: u16 = 4000;
 /// One PUT holds a whole segment, and one GET a whole block.
 const MAX_SEGMENT_BYTES: usize = 1 << 30;
 const MAX_BLOCK_BYTES: usize = 4 << 20;
@@ -28,6 +30,28 @@ pub struct ServeConfig {
     pub peer_listen: SocketAddr,
     pub budget: MemoryBudget,
     pub read_method: ReadMethod,
+}
+
+/// Returns the `host:port` at which clients reach this node's listener on `listen`.
+fn get_client_address(cluster: &ClusterConfig, listen: SocketAddr) -> String {
+    match cluster.address.rsplit_once(':') {
+        Some((host, _)) if listen.ip().is_unspecified() => format!("{host}:{}", listen.port()),
+        _ => listen.to_string(),
+    }
+}
+
+fn parse_shard_address(address: &str) -> Result<(String, u16)> {
+    let is_usable = |(host, port): &(String, u16)| {
+        let is_name_byte = |byte: u8| byte.is_ascii_alphanumeric() || b".-_".contains(&byte);
+        *port != 0
+            && match host.parse::<IpAddr>() {
+                Ok(ip) => !ip.is_unspecified(),
+                Err(_) => !host.is_empty() && host.bytes().all(is_name_byte),
+            }
+    };
+    parse_host_and_port(address).ok().filter(is_usable).with_context(|| {
+        format!("shard_advertise is {address:?}; expected a HOST:PORT to which clients can connect")
+    })
 }
 
 impl ServeOptions {
@@ -54,10 +78,14 @@ impl ServeOptions {
             || self.offset_listen_port(HTTP_PORT_OFFSET, "--http-listen");
         let get_default_proxy_address =
             || self.offset_listen_port(PROXY_PORT_OFFSET, "--proxy-listen");
+        let get_shard_address = || match self.shard_listen {
+            Some(address) => Ok(address),
+            None => self.offset_listen_port(SHARD_PORT_OFFSET, "--shard-listen"),
+        };
         Ok(NetworkConfig {
             listen: self.listen,
             proxy_listen: self.proxy_listen.map_or_else(get_default_proxy_address, Ok)?,
-            replica_listen: self.replica_listen,
+            shard_listen: self.shard_advertise.is_some().then(get_shard_address).transpose()?,
             http_listen: self.http_listen.map_or_else(get_default_http_address, Ok)?,
             thread_count: self.threads.unwrap_or_else(get_core_count),
             io_backend: match self.network_io {
@@ -91,10 +119,7 @@ impl ServeOptions {
                 peer_address.ip()
             );
         }
-        let replica_port = self.replica_listen.map(|address| address.port());
-        ensure!(replica_port != Some(0), "replica_listen needs a port other than 0");
         Ok(ClusterConfig {
-            replica_port,
             zone: self.zone.clone().unwrap_or_default(),
             cache_location: identify_location(&self.cache_dir).context("invalid cache_dir")?,
             presume_exit: self.presume_exit,
@@ -173,15 +198,25 @@ impl ServeOptions {
         let budget =
             MemoryBudget::divide(read_machine_memory_bytes()?, self.get_memory_overrides())?;
         let mut node = NodeConfig::new(self.create_cluster_config(peer_listen)?, &budget);
-        node.cluster.validate()?;
         self.apply_storage_settings(&mut node)?;
         node.set_read_timeout(self.read_timeout);
         node.start_timeout = self.start_timeout;
         node.server.write_timeout = self.write_timeout.into();
         node.server.shutdown_delay = self.shutdown_delay.into();
-        node.server.topology_reload_timeout = self.topology_reload_timeout.into();
         node.server.allow_flush = self.allow_flush;
         node.server.split_transactions = self.split_transactions;
+        node.server.direct_writes = self.direct_writes;
+        node.server.endpoint_address = get_client_address(&node.cluster, network.proxy_listen);
+        if let Some((advertise, listen)) = self.shard_advertise.as_ref().zip(network.shard_listen) {
+            node.server.shard_address = parse_shard_address(advertise)?;
+            ensure!(
+                listen.port() != self.listen.port(),
+                "shard_listen and listen, the direct port, need different ports"
+            );
+            node.cluster.shard_addresses =
+                vec![advertise.clone(), get_client_address(&node.cluster, listen)];
+        }
+        node.cluster.validate()?;
         node.server.max_connections = self.max_connections.into();
         node.server.backfill_percent = self.backfill_percent.into();
         node.server.slowlog_threshold = self.slowlog_threshold.into();

@@ -16,8 +16,8 @@ use tierkv_s3::S3Backend;
 use tierkv_server::Listeners;
 use tokio::signal::unix::{SignalKind, signal};
 
-pub use self::config::PROXY_PORT_OFFSET;
 use self::config::ServeConfig;
+pub use self::config::{PROXY_PORT_OFFSET, SHARD_PORT_OFFSET};
 use self::reload::{ReloadTargets, Reloader, SettingsReader};
 use super::logging::{LogLevelHandle, install_logger};
 use super::options::ServeOptions;

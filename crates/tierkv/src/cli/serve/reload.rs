@@ -31,7 +31,6 @@ const LIVE_SETTINGS: &[&str] = &[
     "write-timeout",
     "shutdown-timeout",
     "shutdown-delay",
-    "topology-reload-timeout",
     "heartbeat-interval",
     "commit-interval",
     "standby-interval",

@@ -42,7 +42,7 @@ fn create_import(cluster: &Cluster, directory: &Path, arguments: &str) -> Comman
 }
 
 fn connect(cluster: &Cluster) -> Connection {
-    redis::Client::open(format!("redis://{}", cluster.get_address(0)))
+    redis::Client::open(format!("redis://{}", cluster.get_endpoint_address(0)))
         .unwrap()
         .get_connection()
         .unwrap()

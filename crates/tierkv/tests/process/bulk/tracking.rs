@@ -2,14 +2,20 @@
 
 use super::{Fixture, connect};
 
+fn run_direct_command(fixture: &Fixture, command: &str) -> redis::Value {
+    let mut client =
+        redis::Client::open(format!("redis://{}", fixture.cluster.get_address(0))).unwrap();
+    redis::Cmd::new().arg(Vec::from_iter(command.split(' '))).query(&mut client).unwrap()
+}
+
 #[test]
 fn track_records_the_earlier_writes_of_clients_but_not_the_rows_of_another_import() {
     let mut fixture = Fixture::start();
     let mut connection = connect(&fixture.cluster);
     // The hash tag `b` is in namespace 0.
-    fixture.run_command("TIERKV INGEST TRACK 0 1 1000000000000");
+    run_direct_command(&fixture, "TIERKV INGEST TRACK 0 1 1000000000000");
     let (_, since_us, _): (String, u64, u64) =
-        redis::from_redis_value(fixture.run_command("TIERKV INGEST CLOCK 0")).unwrap();
+        redis::from_redis_value(run_direct_command(&fixture, "TIERKV INGEST CLOCK 0")).unwrap();
     let (row, write) = ("IMPORT KEY 0 JOB 1 MERGE a 1", "HSET KEY b 1");
     let cases: [(&[&str], bool); 10] = [
         (&[row], false),
@@ -32,19 +38,21 @@ fn track_records_the_earlier_writes_of_clients_but_not_the_rows_of_another_impor
         }
     }
     pipeline.exec(&mut connection).unwrap();
-    fixture.run_command(&format!("TIERKV INGEST TRACK 0 2 {since_us}"));
+    run_direct_command(&fixture, &format!("TIERKV INGEST TRACK 0 2 {since_us}"));
 
     // A bulk import omits the keys of both kinds.
     let (_, ingest_id, _): (String, u64, u64) =
-        redis::from_redis_value(fixture.run_command("TIERKV INGEST BEGIN 0 3 0")).unwrap();
-    let reply = fixture.run_command(&format!("TIERKV INGEST WRITES 0 {ingest_id} {since_us}"));
+        redis::from_redis_value(run_direct_command(&fixture, "TIERKV INGEST BEGIN 0 3 0")).unwrap();
+    let reply =
+        run_direct_command(&fixture, &format!("TIERKV INGEST WRITES 0 {ingest_id} {since_us}"));
     let bytes: Vec<u8> = redis::from_redis_value(reply).unwrap();
     assert_eq!(std::collections::BTreeSet::from_iter(bytes.chunks(8)).len(), cases.len() + 1);
 
     fixture.cluster.kill_all_nodes();
     fixture.cluster.start_all_nodes();
     for (index, (commands, is_withheld)) in cases.into_iter().enumerate() {
-        let reply = fixture.run_command(&format!("IMPORT {{b}}{index} 0 JOB 2 MERGE a 5 b 5"));
+        let reply =
+            run_direct_command(&fixture, &format!("IMPORT {{b}}{index} 0 JOB 2 MERGE a 5 b 5"));
         assert_eq!(reply, redis::Value::Int(if is_withheld { -4 } else { 0 }), "{commands:?}");
     }
 }

@@ -1,12 +1,11 @@
-//! A pipelining cluster client that shows every error other than a redirection.
+//! A pipelining client of the endpoint, which moves to the next node when its connection fails.
 
-use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use tierkv_format::get_slot;
 use tierkv_testkit::client::{self, Client as Connection, Credentials};
+use tierkv_testkit::ports::get_proxy_address;
 use tierkv_testkit::resp::write_command;
 
 use super::wait_until;
@@ -51,26 +50,22 @@ impl From<Option<&String>> for Reply {
 }
 
 pub struct Client {
+    /// The nodes' endpoints. The first is in use.
     addresses: Vec<SocketAddr>,
-    /// Indexes into `addresses`.
-    owners: HashMap<u16, usize>,
-    connections: HashMap<usize, Connection>,
-    /// The codes after which a command is sent again, besides `MOVED`.
+    connection: Option<Connection>,
+    /// The codes after which a command is sent again.
     pub retried_codes: Vec<&'static str>,
 }
 
 impl Client {
-    pub fn new(addresses: &[SocketAddr]) -> Self {
-        let addresses = addresses.to_vec();
-        let retried_codes = vec!["TRYAGAIN", "UNAVAILABLE", "INDETERMINATE"];
-        Self { addresses, owners: HashMap::new(), connections: HashMap::new(), retried_codes }
+    pub fn new(direct_addresses: &[SocketAddr]) -> Self {
+        let addresses = direct_addresses.iter().copied().map(get_proxy_address).collect();
+        Self { addresses, connection: None, retried_codes: vec!["UNAVAILABLE", "INDETERMINATE"] }
     }
 
-    fn send_pipeline(&mut self, node: usize, commands: &[&[String]]) -> io::Result<Vec<Reply>> {
-        let mut connection = match self.connections.remove(&node) {
-            Some(connection) => connection,
-            None => connect(self.addresses[node])?,
-        };
+    fn send_pipeline(&mut self, commands: &[&[String]]) -> io::Result<Vec<Reply>> {
+        let mut connection =
+            self.connection.take().map_or_else(|| connect(self.addresses[0]), Ok)?;
         let mut replies = Vec::new();
         for chunk in commands.chunks(PIPELINE_LENGTH) {
             let mut bytes = Vec::new();
@@ -80,41 +75,26 @@ impl Client {
                 replies.push(Reply::from_scalar(connection.receive()?));
             }
         }
-        self.connections.insert(node, connection);
+        let requests_reconnect =
+            |reply: &Reply| matches!(reply, Reply::Error(text) if text.ends_with("; reconnect"));
+        self.connection = (!replies.iter().any(requests_reconnect)).then_some(connection);
         Ok(replies)
     }
 
-    /// Runs `commands`, whose second word is a key. They may be sent more than once.
+    /// Runs `commands`. They may be sent more than once.
     pub fn run_commands(&mut self, commands: &[Vec<String>]) -> Vec<Reply> {
         let mut replies: Vec<Option<Reply>> = vec![None; commands.len()];
-        let get_command_slot = |index: usize| get_slot(commands[index][1].as_bytes());
         wait_until("every command has a reply", || {
-            let mut batches: BTreeMap<usize, Vec<usize>> = BTreeMap::new();
-            for index in (0..commands.len()).filter(|index| replies[*index].is_none()) {
-                let node = *self.owners.entry(get_command_slot(index)).or_default();
-                batches.entry(node).or_default().push(index);
-            }
-            for (node, indexes) in batches {
-                let batch: Vec<&[String]> =
-                    indexes.iter().map(|index| &*commands[*index]).collect();
-                let Ok(batch_replies) = self.send_pipeline(node, &batch) else {
-                    let next_node = (node + 1) % self.addresses.len();
-                    self.owners
-                        .extend(indexes.iter().map(|index| (get_command_slot(*index), next_node)));
-                    continue;
-                };
-                for (index, reply) in indexes.into_iter().zip(batch_replies) {
-                    match (reply.get_error_code(), &reply) {
-                        (Some("MOVED"), Reply::Error(text)) => {
-                            let owner = self
-                                .addresses
-                                .iter()
-                                .position(|address| text.ends_with(&address.to_string()));
-                            self.owners.insert(get_command_slot(index), owner.unwrap());
-                        }
-                        (Some(code), _) if self.retried_codes.contains(&code) => {}
-                        _ => replies[index] = Some(reply),
-                    }
+            let indexes: Vec<_> =
+                (0..commands.len()).filter(|index| replies[*index].is_none()).collect();
+            let batch: Vec<&[String]> = indexes.iter().map(|index| &*commands[*index]).collect();
+            let Ok(batch_replies) = self.send_pipeline(&batch) else {
+                self.addresses.rotate_left(1);
+                return false;
+            };
+            for (index, reply) in indexes.into_iter().zip(batch_replies) {
+                if !reply.get_error_code().is_some_and(|code| self.retried_codes.contains(&code)) {
+                    replies[index] = Some(reply);
                 }
             }
             replies.iter().all(Option::is_some)

@@ -6,7 +6,7 @@ use std::process::Command;
 
 use serde_json::Value;
 use tempfile::TempDir;
-use tierkv_testkit::ports::PortAllocator;
+use tierkv_testkit::ports::{PortAllocator, get_proxy_address};
 
 use super::client::connect;
 use super::{Client, ObjectStore, Process, StoreKind, WAIT_TIMEOUT, run_to_success, wait_until};
@@ -84,6 +84,10 @@ impl Cluster {
 
     pub fn get_address(&self, index: usize) -> String {
         self.addresses[index].to_string()
+    }
+
+    pub fn get_endpoint_address(&self, index: usize) -> String {
+        get_proxy_address(self.addresses[index]).to_string()
     }
 
     pub fn get_cache_directory(&self, index: usize) -> PathBuf {
