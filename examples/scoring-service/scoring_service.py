@@ -36,6 +36,9 @@ class StockClient:
         except asyncio.TimeoutError as error:
             return [error] * len(commands)
 
+    def create_writer(self) -> "StockClient":
+        return self
+
     async def submit(self, command: tierkv.Command, *, request_id: str) -> None:
         await self._redis.execute_command(*command)
 
@@ -101,16 +104,16 @@ async def consume_events(
     client: Client, keys: Sequence[str], rate: int, seconds: int
 ) -> dict[str, float]:
     """Count the events of a stream that produces `rate` of them each second."""
-    start_time, event_count = time.monotonic(), 0
+    writer, start_time, event_count = client.create_writer(), time.monotonic(), 0
     while time.monotonic() < start_time + seconds:
         await asyncio.sleep(start_time + event_count / rate - time.monotonic())
         # A real producer stores the ID in the event, so that a redelivery counts once.
         request_id = tierkv.create_request_id()
-        await client.submit(("HINCRBY", random.choice(keys), "events", 1), request_id=request_id)
+        await writer.submit(("HINCRBY", random.choice(keys), "events", 1), request_id=request_id)
         event_count += 1
         if event_count % EVENTS_PER_CHECKPOINT == 0:
-            await client.flush()  # Commit the stream's offset after this call.
-    await client.flush()
+            await writer.flush()  # Commit the stream's offset after this call.
+    await writer.flush()
     elapsed_seconds = time.monotonic() - start_time
     return {"events": event_count, "events_per_second": round(event_count / elapsed_seconds)}
 

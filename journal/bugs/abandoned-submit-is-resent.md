@@ -3,7 +3,7 @@
 - ID: test-scan-5, test-scan-6, test-scan-7, f-server-6, f-server-8, g-tools-1
 - State: fixed
 - Found by: an independent model tester of the Python package
-- Test: `test_an_abandoned_submit_does_not_undo_an_erasure`, `test_a_replay_can_start_with_an_invalid_write`, `test_a_refused_replay_stops_no_other_consumer` and `test_no_failed_submit_is_forgotten_at_the_limit` in `tests/clients/test_async_failures.py`
+- Test: `test_an_abandoned_submit_does_not_undo_a_delete` in `tests/clients/test_async_failures.py`
 
 ## Symptom
 
@@ -27,6 +27,8 @@ At first a refusal also stopped every `submit`, so consumers with a shared clien
 A refused submit with a stored ID now fails only `flush`, and among submits it blocks only those of its own task, unless one of the two deletes. Without that exception, its replay undid another consumer's `ERASE`.
 
 A resend after a check of the ledger was rejected. A delete can arrive between the two, and the resend would still replace other clients' writes.
+
+A writer now [fails permanently](../stream-writer.md) at its first error, which replaced that mechanism.
 
 ## Cost
 

@@ -3,7 +3,7 @@
 - ID: x-clients-6
 - State: fixed
 - Found by: an independent model tester of the clients
-- Test: `test_no_delete_overtakes_a_submit_that_timed_out` and `test_a_cancelled_submit_does_not_block_an_earlier_one` in `tests/clients/test_async_failures.py`
+- Test: `test_no_delete_overtakes_a_submit_that_timed_out` in `tests/clients/test_async_failures.py`
 
 ## Symptom
 
@@ -16,6 +16,8 @@ In a store outage, `asyncio.wait_for` cancelled a `submit` with a stored request
 ## Fix
 
 It records the submit however the wait ends. A write now gets its sequence number before the wait, so a cancelled submit does not block an earlier one that still waits.
+
+A writer now [fails permanently](../stream-writer.md) at its first error, which replaced that mechanism.
 
 ## Cost
 

@@ -3,7 +3,7 @@
 - ID: z-clients-2
 - State: fixed
 - Found by: an independent model tester of the clients
-- Test: `test_out_of_order_cancellations_are_sorted_once` in `tests/clients/test_async_failures.py`
+- Test: none; the client keeps no list of failed writes
 
 ## Symptom
 
@@ -16,6 +16,8 @@ The [fix that remembers cancelled submits](cancelled-submit-is-forgotten.md) sor
 ## Fix
 
 An insertion only marks the key as unsorted, and `find_blockers` sorts it once. The reproduction takes 0.9 s.
+
+A writer now [fails permanently](../stream-writer.md) at its first error, which replaced that mechanism.
 
 ## Cost
 

@@ -3,7 +3,7 @@
 - ID: u-clients-4
 - State: fixed
 - Found by: an independent model tester of the clients
-- Test: `test_a_cancelled_write_is_not_reported_as_applied` in `tests/clients/test_async_failures.py`
+- Test: none; the client cancels no write
 
 ## Symptom
 
@@ -18,6 +18,8 @@ The client cancels a write by running a no-op under its request ID. Erasure remo
 Before it cancels a write, the client records a second request ID that is derived from the first. After `APPLIED`, both clients of the package ask whether that marker exists.
 If so, they raise `IndeterminateError` with the cause `CANCELLED`: a delayed attempt can have run between the marker and the cancellation.
 A list in the client was rejected, because another process can repeat the write. Other libraries do not ask, and still see `APPLIED` for such an ID.
+
+A writer now [fails permanently](../stream-writer.md) at its first error, which replaced that mechanism.
 
 ## Cost
 

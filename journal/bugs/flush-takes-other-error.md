@@ -1,9 +1,9 @@
 # One task's flush took the failure of another task's write
 
 - ID: clients-3, test-python-1, test-python-2, test-python-5, test-python-6
-- State: partly fixed
+- State: fixed
 - Found by: an independent model tester of the clients and connectors
-- Test: `test_a_flush_does_not_take_the_failure_of_another_consumer`, `test_a_flush_raises_after_a_submit_that_another_failure_has_refused`, `test_every_flush_raises_until_a_write_with_a_stored_id_has_run` and `test_a_flush_in_another_task_raises_after_that_of_another_consumer`, whose case `sibling` is an expected failure, in `tests/clients/test_async_failures.py`; `tests/clients/test_async_replays.py`
+- Test: `test_a_flush_does_not_take_the_failure_of_another_consumer` and `test_a_failed_submit_of_the_client_fails_every_flush_and_write` in `tests/clients/test_async_failures.py`; `tests/clients/test_async_replays.py`
 
 ## Symptom
 
@@ -14,6 +14,8 @@ Two consumers shared an `AsyncClient` in a long outage. One `flush` raised. The 
 The client kept one unreported error. The first `flush` cleared it for all tasks, and also let all of them submit again.
 
 ## Fix
+
+Each consumer has [its own writer](../stream-writer.md), whose every `flush` raises after a failure. The rest of this section describes the rules of 0.2.0 that this replaced.
 
 Failures are kept for the task that called `submit`, until its own `flush` has raised them. If that task never flushes, its consumer is unknown,
 so the next `flush` of every running task raises.
@@ -39,5 +41,4 @@ And, by reading: a consumer flushes in new tasks and has created the task of ano
 
 ## Cost
 
-A `flush` can raise for another task's write, which causes a needless replay. `submit` and `flush` are plain functions that return coroutines.
-A consumer that uses new tasks for both calls must replay all failed writes before one `flush`. After an abandoned submit with a stored ID, such a `flush` raises until the client is replaced.
+A consumer needs a new writer after each failure.

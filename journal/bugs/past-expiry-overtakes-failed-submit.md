@@ -3,7 +3,7 @@
 - ID: u-clients-1
 - State: fixed
 - Found by: an independent model tester of the Python package
-- Test: `test_no_kind_of_delete_overtakes_a_failed_submit` in `tests/clients/test_async_failures.py`
+- Test: `test_a_replay_after_a_refusal_does_not_restore_a_deleted_key` in `tests/clients/test_async_failures.py`
 
 ## Symptom
 
@@ -16,6 +16,8 @@ A submit without an ID waits for failed writes only if it deletes. `AsyncClient`
 ## Fix
 
 Every write counts as a delete unless it is known to remove no key and no field. Commands with an expiry count if their TTL is not positive, or their absolute time is at most 60 s ahead.
+
+A writer now [fails permanently](../stream-writer.md) at its first error, which replaced that mechanism.
 
 ## Cost
 

@@ -3,7 +3,7 @@
 - ID: t-clients-6
 - State: fixed
 - Found by: an independent model tester of the clients
-- Test: `repeat_of_a_refused_transaction_does_not_undo_a_delete` in `crates/tierkv-server/tests/server/transaction_work.rs`; `test_a_replay_does_not_apply_a_write_that_was_too_large` in `tests/clients/test_async_failures.py`
+- Test: `repeat_of_a_refused_transaction_does_not_undo_a_delete` in `crates/tierkv-server/tests/server/transaction_work.rs`; `test_a_replay_after_a_refusal_does_not_restore_a_deleted_key` in `tests/clients/test_async_failures.py`
 
 ## Symptom
 
@@ -16,6 +16,8 @@ The limits depend on the stored rows, but their refusal left no record of the re
 ## Fix
 
 The refusal is the recorded reply of its request ID. For nodes of earlier releases, `AsyncClient` records the ID of such a submit itself.
+
+A writer now [fails permanently](../stream-writer.md) at its first error, which replaced the client's part.
 
 ## Cost
 

@@ -3,7 +3,7 @@
 - ID: clients-4
 - State: fixed
 - Found by: an independent model tester of the clients and connectors
-- Test: `test_a_replay_after_a_refusal_does_not_restore_an_erased_key` in `tests/clients/test_async_failures.py`
+- Test: `test_a_replay_after_a_refusal_does_not_restore_a_deleted_key` in `tests/clients/test_async_failures.py`
 
 ## Symptom
 

@@ -3,7 +3,7 @@
 - ID: u-clients-2
 - State: fixed
 - Found by: an independent model tester of the clients
-- Test: `test_a_submit_that_fails_unsent_at_the_limit_is_remembered`, `test_no_delete_overtakes_a_refused_submit` and `test_a_client_with_too_many_failed_submits_refuses_all_writes` in `tests/clients/test_async_failures.py`; the randomized model in `tests/clients/test_async_replays.py`
+- Test: `test_a_failed_submit_of_the_client_fails_every_flush_and_write` in `tests/clients/test_async_failures.py`; the randomized model in `tests/clients/test_async_replays.py`
 
 ## Symptom
 
@@ -17,6 +17,8 @@ At the limit the client did not record writes that it had never sent, and refuse
 ## Fix
 
 Every failed or refused submit with a stored request ID is remembered. At 100,000 of them the client refuses all writes for good, so no write runs after one was left unrecorded.
+
+A writer now [fails permanently](../stream-writer.md) at its first error, which replaced that mechanism.
 
 ## Cost
 

@@ -3,7 +3,7 @@
 - ID: test-clients-3, test-python-3, test-python-4, test-scan-1
 - State: fixed
 - Found by: an independent model tester of the clients and connectors
-- Test: `test_no_write_overtakes_a_failed_submit` in `tests/clients/test_async_failures.py`
+- Test: `test_a_failed_submit_of_the_client_fails_every_flush_and_write` in `tests/clients/test_async_failures.py`
 
 ## Symptom
 
@@ -22,6 +22,8 @@ that it admitted a repeat of the later of two failed writes. The second fix rese
 
 A third model tester found that writes were kept in the order of their failures, which differs from that of their submission if a write
 has several keys. They are now sorted (`test_writes_that_fail_at_different_times_are_replayed_in_their_first_order`).
+
+A writer now [fails permanently](../stream-writer.md) at its first error, which replaced that mechanism.
 
 ## Cost
 

@@ -1,26 +1,22 @@
-"""How `tierkv.AsyncClient` reports failed writes, and keeps their order through a replay."""
+"""How `tierkv.AsyncClient` and its writers report failed writes, and keep their order in a replay."""
 
 import asyncio
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+import pickle
+from collections.abc import AsyncIterator, Sequence
 from contextlib import suppress
-from pathlib import Path
-from types import NoneType
 from typing import Any
 
 import pytest
 import redis
 
 import tierkv
-from cluster import run_cluster
-from tierkv import batch_writer, pipeline_pool
-from tierkv.errors import NotSentError
-from tierkv.failed_writes import FailedWrites, Position
+from tierkv import pipeline_pool
 from tierkv.pipeline_pool import PipelinePool
-from tools.launcher import HOST
 
 pytestmark = pytest.mark.anyio
 
-Submit = Callable[[tierkv.AsyncClient, tierkv.Command], Awaitable[Any]]
+Events = dict[str, tierkv.Command]
+"""The writes of a stream, by request ID."""
 
 
 @pytest.fixture
@@ -39,6 +35,20 @@ def batch_errors(monkeypatch: pytest.MonkeyPatch) -> list[Exception]:
 
 
 @pytest.fixture
+def sending_allowed(monkeypatch: pytest.MonkeyPatch) -> asyncio.Event:
+    """Every pipeline waits for this event."""
+    event = asyncio.Event()
+    run_pipeline = PipelinePool.run_pipeline
+
+    async def wait_and_run(pool: PipelinePool, *arguments: Any) -> None:
+        await event.wait()
+        await run_pipeline(pool, *arguments)
+
+    monkeypatch.setattr(PipelinePool, "run_pipeline", wait_and_run)
+    return event
+
+
+@pytest.fixture
 async def client(url: str) -> AsyncIterator[tierkv.AsyncClient]:
     client = tierkv.AsyncClient(url, retry_timeout=0)
     yield client
@@ -46,63 +56,193 @@ async def client(url: str) -> AsyncIterator[tierkv.AsyncClient]:
         await client.aclose()
 
 
-async def submit_in_new_task(client: tierkv.AsyncClient, command: tierkv.Command) -> Any:
-    async def handle_event() -> Any:
-        return await client.submit(command)
-
-    return await asyncio.create_task(handle_event())
+def create_events(*commands: tierkv.Command) -> Events:
+    return {tierkv.create_request_id(): command for command in commands}
 
 
-@pytest.mark.parametrize("submit", [tierkv.AsyncClient.submit, submit_in_new_task])
+async def consume_events(client: tierkv.AsyncClient, events: Events) -> None:
+    async with client.create_writer() as writer:
+        for request_id, command in events.items():
+            await writer.submit(command, request_id=request_id)
+
+
+async def submit_command(writer: tierkv.Writer, *commands: tierkv.Command) -> "asyncio.Future[Any]":
+    return await writer.submit(*commands, request_id=tierkv.create_request_id())
+
+
 async def test_a_flush_does_not_take_the_failure_of_another_consumer(
-    client: tierkv.AsyncClient, batch_errors: list[Exception], submit: Submit
+    client: tierkv.AsyncClient, batch_errors: list[Exception]
 ) -> None:
-    has_failed, has_other_flushed = asyncio.Event(), asyncio.Event()
+    """Each call runs in a new task, so only the writer identifies its consumer."""
+    writer, other_writer = client.create_writer(), client.create_writer()
+    batch_errors.append(redis.ConnectionError())
+    await asyncio.wait([await asyncio.create_task(submit_command(writer, ("DEL", "shared")))])
+    reply = await asyncio.create_task(submit_command(other_writer, ("INCR", "shared:other")))
+    await asyncio.create_task(other_writer.flush())
+    assert reply.result() == 1
+    assert await client.write(("INCR", "shared:other")) == 2
+    for call in (writer.flush, writer.flush, writer.aclose):
+        with pytest.raises(tierkv.WriterFailedError):
+            await asyncio.create_task(call())
 
-    async def consume_partition() -> None:
-        batch_errors.append(redis.ConnectionError())
-        await asyncio.wait([await submit(client, ("HSET", "shared", "name", "value"))])
-        has_failed.set()
-        await has_other_flushed.wait()
+
+@pytest.mark.parametrize("request_id", [None, "stored"])
+async def test_a_failed_submit_of_the_client_fails_every_flush_and_write(
+    client: tierkv.AsyncClient, batch_errors: list[Exception], request_id: str | None
+) -> None:
+    batch_errors.append(redis.ConnectionError())
+    submit = client.submit(("INCR", "own"), request_id=request_id)
+    await asyncio.wait([await asyncio.create_task(submit)])
+    for method in (client.write, client.submit):
+        with pytest.raises(tierkv.NotSentError):
+            await method(("DEL", "own"))
+    for _ in range(3):
         with pytest.raises(tierkv.IndeterminateError):
             await asyncio.create_task(client.flush())
-        await submit(client, ("ERASE", "shared"))
-        await client.flush()
+    for method in (client.write, client.submit):
+        with pytest.raises(RuntimeError, match="create_writer"):
+            await method(("DEL", "own"))
+    assert await client.fetch([("EXISTS", "own")], timeout=30) == [0]
+    await client.aclose()
 
-    async def consume_other_partition() -> None:
-        await has_failed.wait()
-        with suppress(tierkv.IndeterminateError):
-            await client.flush()
-        has_other_flushed.set()
 
-    await asyncio.gather(consume_partition(), consume_other_partition())
+async def test_closing_the_client_raises_the_failure_of_an_open_writer(
+    client: tierkv.AsyncClient, batch_errors: list[Exception]
+) -> None:
+    batch_errors.append(redis.ConnectionError())
+    await submit_command(client.create_writer(), ("INCR", "open writer"))
+    with pytest.raises(tierkv.WriterFailedError):
+        await client.aclose()
 
 
 @pytest.mark.parametrize(
     "error",
     [
         redis.AuthenticationError(),
+        redis.ConnectionError(),
         redis.exceptions.NoPermissionError(),
         redis.exceptions.ExecAbortError(),
+        redis.ResponseError("the transaction is too large; split it"),
         OSError(),
     ],
 )
-async def test_a_replay_after_a_refusal_does_not_restore_an_erased_key(
-    client: tierkv.AsyncClient, batch_errors: list[Exception], error: Exception
+@pytest.mark.parametrize("delete", [("DEL",), ("EXPIRE", 0)])
+async def test_a_replay_after_a_refusal_does_not_restore_a_deleted_key(
+    client: tierkv.AsyncClient,
+    batch_errors: list[Exception],
+    error: Exception,
+    delete: Sequence[Any],
 ) -> None:
-    commands = [("HSET", "replayed", "name", "value"), ("ERASE", "replayed")]
-    events = [(command, tierkv.create_request_id()) for command in commands]
-
-    async def consume_events() -> None:
-        for command, request_id in events:
-            await client.submit(command, request_id=request_id)
-        await client.flush()
-
+    events = create_events(
+        ("HSET", "replayed", "name", "value"), (delete[0], "replayed", *delete[1:])
+    )
     batch_errors.append(error)
-    with pytest.raises((redis.RedisError, OSError)):
-        await consume_events()
-    await consume_events()
+    with pytest.raises(tierkv.WriterFailedError):
+        await consume_events(client, events)
+    await consume_events(client, events)
     assert await client.fetch([("EXISTS", "replayed")], timeout=30) == [0]
+
+
+async def test_an_abandoned_submit_does_not_undo_a_delete(
+    client: tierkv.AsyncClient, batch_errors: list[Exception]
+) -> None:
+    batch_errors.append(redis.ConnectionError())
+    writer = client.create_writer()
+    await asyncio.wait([await submit_command(writer, ("HSET", "abandoned", "name", "value"))])
+    await client.write(("DEL", "abandoned"))
+    with pytest.raises(tierkv.WriterFailedError):
+        await writer.aclose()
+    await consume_events(client, create_events(("HINCRBY", "abandoned", "count", 1)))
+    assert await client.fetch([("HGETALL", "abandoned")], timeout=30) == [{b"count": b"1"}]
+
+
+async def test_a_replay_can_start_with_writes_that_have_run(
+    client: tierkv.AsyncClient, batch_errors: list[Exception]
+) -> None:
+    applied = create_events(("DEL", "partial"), ("HSET", "partial", "count", 5))
+    failed = create_events(("HINCRBY", "partial", "count", 1))
+    await consume_events(client, applied)
+    batch_errors.append(redis.ConnectionError())
+    with pytest.raises(tierkv.WriterFailedError):
+        await consume_events(client, failed)
+    for _ in range(2):
+        await consume_events(client, applied | failed)
+        assert await client.fetch([("HGET", "partial", "count")], timeout=30) == [b"6"]
+
+
+async def test_a_replay_can_start_with_a_delete_without_a_stored_id(
+    client: tierkv.AsyncClient, batch_errors: list[Exception]
+) -> None:
+    delete, failed = (
+        ("DEL", "unidentified"),
+        create_events(("HSET", "unidentified", "name", "value")),
+    )
+    await consume_events(client, create_events(delete))
+    batch_errors.append(redis.ConnectionError())
+    with pytest.raises(tierkv.WriterFailedError):
+        await consume_events(client, failed)
+    await consume_events(client, create_events(delete) | failed)
+    assert await client.fetch([("HGET", "unidentified", "name")], timeout=30) == [b"value"]
+
+
+async def test_a_replay_can_omit_the_invalid_write_that_the_error_names(
+    client: tierkv.AsyncClient,
+) -> None:
+    events = create_events(("INCR", "invalid"), ("HSET", "invalid"), ("INCR", "invalid"))
+    with pytest.raises(tierkv.WriterFailedError) as error:
+        await consume_events(client, events)
+    assert "wrong number of arguments" in str(error.value.__cause__)
+    assert await client.fetch([("GET", "invalid")], timeout=30) == [b"1"]
+    del events[pickle.loads(pickle.dumps(error.value)).request_id]
+    await consume_events(client, events)
+    assert await client.fetch([("GET", "invalid")], timeout=30) == [b"2"]
+
+
+async def test_a_submit_does_not_overtake_a_failed_write(
+    url: str, client: tierkv.AsyncClient, batch_errors: list[Exception]
+) -> None:
+    batch_errors.append(redis.ConnectionError())
+    command, delete = ("HSET", "preceding", "name", "value"), ("DEL", "preceding")
+    with pytest.raises(tierkv.IndeterminateError) as error:
+        await asyncio.gather(client.write(command), client.submit(delete, request_id="delete"))
+    async with tierkv.AsyncClient(url) as new_client:
+        await new_client.write(command, request_id=error.value.request_id)
+        assert await new_client.write(delete, request_id="delete") == 1
+
+
+async def test_a_refused_submit_raises_its_own_request_id(
+    client: tierkv.AsyncClient, batch_errors: list[Exception]
+) -> None:
+    batch_errors.append(redis.ConnectionError())
+    writer = client.create_writer()
+    await asyncio.wait([await submit_command(writer, ("INCR", "refused"))])
+    with pytest.raises(tierkv.NotSentError) as second:
+        await submit_command(writer, ("INCR", "refused"))
+    with pytest.raises(tierkv.WriterFailedError) as first:
+        await writer.flush()
+    assert await client.write(("INCR", "refused"), request_id=first.value.request_id) == 1
+    assert await client.write(("INCR", "refused"), request_id=second.value.request_id) == 2
+
+
+async def test_no_delete_overtakes_a_submit_that_timed_out(
+    url: str, sending_allowed: asyncio.Event
+) -> None:
+    events: Events = {"set": ("SET", "timed out", 1), "delete": ("DEL", "timed out")}
+    async with tierkv.AsyncClient(url, max_pending_writes=1) as client:
+        writer = client.create_writer()
+        await submit_command(writer, ("INCR", "timed out:other"))
+        cancelled, later = (
+            asyncio.create_task(writer.submit(command, request_id=request_id))
+            for request_id, command in events.items()
+        )
+        with pytest.raises(asyncio.TimeoutError):
+            await asyncio.wait_for(cancelled, 0.01)
+        sending_allowed.set()
+        await asyncio.gather(later, return_exceptions=True)
+        with pytest.raises(tierkv.WriterFailedError):
+            await writer.flush()
+        await consume_events(client, events)
+        assert await client.fetch([("EXISTS", "timed out")], timeout=30) == [0]
 
 
 async def test_a_denied_repeat_keeps_its_request_id(
@@ -116,297 +256,6 @@ async def test_a_denied_repeat_keeps_its_request_id(
             await client.write(("INCR", "denied"), request_id="personal")
     assert error.value.request_id == "personal"
     assert "personal" not in repr(error.value)
-
-
-@pytest.mark.parametrize(
-    ("method_name", "is_reported"), [("write", False), ("write", True), ("submit", True)]
-)
-async def test_no_write_overtakes_a_failed_submit(
-    client: tierkv.AsyncClient, batch_errors: list[Exception], method_name: str, is_reported: bool
-) -> None:
-    command, request_id = ("HSET", "overtaken", "name", "value"), tierkv.create_request_id()
-    batch_errors.append(redis.ConnectionError())
-    await asyncio.wait([await client.submit(command, request_id=request_id)])
-    if is_reported:
-        with pytest.raises(tierkv.IndeterminateError):
-            await client.flush()
-
-    async def erase_key() -> None:
-        result = await getattr(client, method_name)(("ERASE", "overtaken"))
-        if method_name == "submit":
-            await client.flush()
-            await result
-
-    with pytest.raises(tierkv.IndeterminateError, match="was not sent"):
-        await erase_key()
-    assert await client.write(command, request_id=request_id) == 1
-    await erase_key()
-    await client.write(command, request_id=request_id)
-    assert await client.fetch([("EXISTS", "overtaken")], timeout=30) == [0]
-
-
-async def test_a_resent_submit_does_not_overtake_a_failed_write(
-    client: tierkv.AsyncClient, batch_errors: list[Exception]
-) -> None:
-    batch_errors.append(redis.ConnectionError())
-    command = ("HSET", "preceding", "name", "value")
-    with pytest.raises(tierkv.IndeterminateError) as error:
-        await asyncio.gather(
-            client.write(command), client.submit(("ERASE", "preceding"), request_id="erase")
-        )
-    await client.write(command, request_id=error.value.request_id)
-    await client.write(("ERASE", "preceding"), request_id="erase")
-    assert await client.fetch([("EXISTS", "preceding")], timeout=30) == [0]
-
-
-@pytest.mark.parametrize("later_key", ["unrelated", "abandoned"])
-async def test_an_abandoned_submit_does_not_undo_an_erasure(
-    url: str, client: tierkv.AsyncClient, batch_errors: list[Exception], later_key: str
-) -> None:
-    batch_errors.append(redis.ConnectionError())
-    await client.submit(
-        ("HSET", "abandoned", "name", "value"), request_id=tierkv.create_request_id()
-    )
-    with pytest.raises(tierkv.IndeterminateError):
-        await client.flush()
-    async with tierkv.AsyncClient(url) as other_client:
-        await other_client.write(("ERASE", "abandoned"))
-    await client.submit(("HINCRBY", later_key, "count", 1))
-    await client.flush()
-    assert await client.fetch([("HGET", "abandoned", "name")], timeout=30) == [None]
-
-
-async def fail_submits(
-    client: tierkv.AsyncClient, batch_errors: list[Exception], commands: Sequence[tierkv.Command]
-) -> list[str]:
-    """Return the request IDs of `commands`, none of which has been sent."""
-    request_ids = [tierkv.create_request_id() for _ in commands]
-    batch_errors.append(redis.ConnectionError())
-    for command, request_id in zip(commands, request_ids, strict=True):
-        await client.submit(command, request_id=request_id)
-    with pytest.raises(tierkv.IndeterminateError):
-        await client.flush()
-    return request_ids
-
-
-async def test_a_replay_by_another_client_admits_later_writes(
-    url: str, client: tierkv.AsyncClient, batch_errors: list[Exception]
-) -> None:
-    command = ("HSET", "moved", "name", "value")
-    [request_id] = await fail_submits(client, batch_errors, [command])
-    with pytest.raises(tierkv.IndeterminateError, match="was not sent"):
-        await client.write(("DEL", "moved"))
-    async with tierkv.AsyncClient(url) as other_client:
-        assert await other_client.write(command, request_id=request_id) == 1
-    assert await client.write(("DEL", "moved")) == 1
-
-
-async def test_a_replay_can_start_with_writes_that_have_run(
-    client: tierkv.AsyncClient, batch_errors: list[Exception]
-) -> None:
-    delete_id, increment = tierkv.create_request_id(), ("HINCRBY", "partial", "count", 1)
-
-    async def submit_first_events() -> None:
-        await client.submit(("DEL", "partial"), request_id=delete_id)
-        await client.submit(("HSET", "partial", "count", 5))
-        await client.flush()
-
-    await submit_first_events()
-    [request_id] = await fail_submits(client, batch_errors, [increment])
-    await submit_first_events()
-    assert await client.write(increment, request_id=request_id) == 6
-
-
-async def test_a_replay_can_start_with_an_invalid_write(
-    client: tierkv.AsyncClient, batch_errors: list[Exception]
-) -> None:
-    invalid_id, command = tierkv.create_request_id(), ("HSET", "invalid", "name", "value")
-
-    async def submit_invalid_write() -> None:
-        await client.submit(("HSET", "invalid"), request_id=invalid_id)
-        with pytest.raises(redis.ResponseError, match="wrong number of arguments"):
-            await client.flush()
-
-    await submit_invalid_write()
-    [request_id] = await fail_submits(client, batch_errors, [command])
-    await submit_invalid_write()
-    assert await client.write(command, request_id=request_id) == 1
-
-
-@pytest.mark.xfail(
-    reason="journal/bugs/delete-without-id-blocks-replay.md",
-    strict=True,
-    raises=tierkv.IndeterminateError,
-)
-async def test_a_replay_can_start_with_a_delete_without_an_id(
-    client: tierkv.AsyncClient, batch_errors: list[Exception]
-) -> None:
-    delete, command = ("DEL", "unidentified"), ("HSET", "unidentified", "name", "value")
-    await (await client.submit(delete))
-    [request_id] = await fail_submits(client, batch_errors, [command])
-    await (await client.submit(delete))
-    await client.write(command, request_id=request_id)
-    assert await client.fetch([("HGET", "unidentified", "name")], timeout=30) == [b"value"]
-
-
-@pytest.mark.parametrize(
-    ("name", "arguments", "is_delete"),
-    [
-        ("EXPIRE", [0], True),
-        ("pexpire", [b"-1"], True),
-        ("EXPIREAT", [1_000_000_000], True),
-        ("PEXPIREAT", [1_000_000_000_000], True),
-        ("HEXPIRE", [0, "FIELDS", 1, "name"], True),
-        ("HPEXPIREAT", [1, "FIELDS", 1, "name"], True),
-        ("HSETEX", ["FXX", "EX", 0, "FIELDS", 1, "name", "value"], True),
-        ("SET", ["value", b"pxat", 1], True),
-        ("IMPORT", [0, "REPLACE"], True),
-        ("EXPIRE", [600], False),
-        ("PEXPIREAT", [4_000_000_000_000], False),
-        ("HSETEX", ["EX", 600, "FIELDS", 1, "EX", 0], False),
-        ("SET", ["EXAT", "EX", 600], False),
-    ],
-)
-async def test_no_kind_of_delete_overtakes_a_failed_submit(
-    client: tierkv.AsyncClient,
-    batch_errors: list[Exception],
-    name: str,
-    arguments: list[Any],
-    is_delete: bool,
-) -> None:
-    key = f"{name} {arguments}"
-    await fail_submits(client, batch_errors, [("HSET", key, "name", "value")])
-    reply = await client.submit((name, key, *arguments))
-    await asyncio.wait([reply])
-    assert isinstance(reply.exception(), NotSentError if is_delete else NoneType)
-
-
-async def test_a_refused_replay_stops_no_other_consumer(
-    client: tierkv.AsyncClient, batch_errors: list[Exception]
-) -> None:
-    first, second = (("SET", "common", name) for name in ("first", "second"))
-    first_id, second_id = await fail_submits(client, batch_errors, [first, second])
-    is_refused, has_replayed = asyncio.Event(), asyncio.Event()
-
-    async def replay_second_stream() -> None:
-        replies = [await client.submit(second, request_id=second_id)]
-        replies.append(await client.submit(("SET", "common", "third"), request_id="third"))
-        await asyncio.wait(replies)
-        is_refused.set()
-        await has_replayed.wait()
-        with pytest.raises(tierkv.IndeterminateError):
-            await client.flush()
-
-    consumer = asyncio.create_task(replay_second_stream())
-    await is_refused.wait()
-    await (await client.submit(first, request_id=first_id))
-    await (await client.submit(second, request_id=second_id))
-    # The refused write was never sent, so it precedes only those of its own consumer.
-    await (await client.submit(("SET", "common", "fourth"), request_id="fourth"))
-    # Its replay would undo a delete.
-    with pytest.raises(tierkv.IndeterminateError, match="was not sent"):
-        await (await client.submit(("ERASE", "common")))
-    has_replayed.set()
-    await consumer
-
-
-async def test_a_replay_cancels_the_failed_write_before_it(
-    client: tierkv.AsyncClient, batch_errors: list[Exception]
-) -> None:
-    batch_errors.append(redis.ConnectionError())
-    command, erase = ("HSET", "unrepeated", "name", "value"), ("ERASE", "unrepeated")
-    with pytest.raises(tierkv.IndeterminateError) as error:
-        await asyncio.gather(client.write(command), client.submit(erase, request_id="unrepeated"))
-    await client.write(erase, request_id="unrepeated")
-    with suppress(redis.ResponseError):
-        await client.write(command, request_id=error.value.request_id)
-    assert await client.fetch([("EXISTS", "unrepeated")], timeout=30) == [0]
-
-
-async def test_no_failed_submit_is_forgotten_at_the_limit(
-    client: tierkv.AsyncClient, batch_errors: list[Exception]
-) -> None:
-    command = ("HSET", "oldest", "name", "value")
-    [request_id] = await fail_submits(client, batch_errors, [command])
-    # The sender does not start during 50 submits, so they fail in one batch.
-    for first_index in range(0, 20_050, 50):
-        increments = [("INCR", f"limit:{first_index + index}") for index in range(50)]
-        await fail_submits(client, batch_errors, increments)
-    is_erased = False
-    with suppress(tierkv.IndeterminateError):
-        is_erased = bool(await client.write(("ERASE", "oldest")))
-    await client.write(command, request_id=request_id)
-    assert await client.fetch([("EXISTS", "oldest")], timeout=30) == [0 if is_erased else 1]
-
-
-async def test_a_replay_does_not_apply_a_write_that_was_too_large(
-    client: tierkv.AsyncClient, batch_errors: list[Exception]
-) -> None:
-    command, request_id = ("HSET", "large", "name", "value"), tierkv.create_request_id()
-    batch_errors.append(redis.ResponseError("the transaction is too large; split it"))
-    for _ in range(2):
-        await client.submit(command, request_id=request_id)
-        await client.submit(("ERASE", "large"), request_id="large")
-        with suppress(redis.ResponseError):
-            await client.flush()
-    assert await client.fetch([("EXISTS", "large")], timeout=30) == [0]
-
-
-async def test_a_task_that_never_flushes_can_replay(
-    client: tierkv.AsyncClient, batch_errors: list[Exception]
-) -> None:
-    async def commit_offset() -> None:
-        await client.flush()
-
-    batch_errors.append(redis.ConnectionError())
-    await client.submit(("INCR", "reader"))
-    with pytest.raises(tierkv.IndeterminateError):
-        await asyncio.create_task(commit_offset())
-    reply = await client.submit(("INCR", "reader"))
-    await asyncio.create_task(commit_offset())
-    assert reply.result() == 1
-
-
-async def test_a_refused_submit_raises_its_own_request_id(
-    client: tierkv.AsyncClient, batch_errors: list[Exception]
-) -> None:
-    batch_errors.append(redis.ConnectionError())
-    await asyncio.wait([await client.submit(("INCR", "refused"))])
-    with pytest.raises(tierkv.IndeterminateError) as second:
-        await client.submit(("INCR", "refused"))
-    with pytest.raises(tierkv.IndeterminateError) as first:
-        await client.flush()
-    assert await client.write(("INCR", "refused"), request_id=first.value.request_id) == 1
-    assert await client.write(("INCR", "refused"), request_id=second.value.request_id) == 2
-
-
-@pytest.mark.parametrize("request_id", [None, "refused erase"])
-async def test_a_flush_raises_after_a_submit_that_another_failure_has_refused(
-    client: tierkv.AsyncClient, batch_errors: list[Exception], request_id: str | None
-) -> None:
-    has_failed, is_refused, has_other_flushed = asyncio.Event(), asyncio.Event(), asyncio.Event()
-
-    async def consume_partition() -> None:
-        await client.flush()
-        await has_failed.wait()
-        submit = client.submit(("ERASE", "bystander"), request_id=request_id)
-        await asyncio.gather(submit, return_exceptions=True)
-        is_refused.set()
-        await has_other_flushed.wait()
-        with pytest.raises(tierkv.IndeterminateError):
-            await client.flush()
-
-    consumer = asyncio.create_task(consume_partition())
-    await asyncio.sleep(0)
-    await client.flush()
-    batch_errors.append(redis.ConnectionError())
-    await asyncio.wait([await client.submit(("INCR", "failing"))])
-    has_failed.set()
-    await is_refused.wait()
-    with pytest.raises(tierkv.IndeterminateError):
-        await client.flush()
-    has_other_flushed.set()
-    await consumer
 
 
 async def test_a_failure_refuses_every_submit_that_waits_for_capacity(
@@ -486,202 +335,16 @@ async def test_writes_that_fail_at_different_times_are_replayed_in_their_first_o
     async def deny_first_write(_: object, __: bytes, count: int, replies: list[Any]) -> None:
         replies += [redis.exceptions.NoPermissionError(), redis.TimeoutError()][:count]
 
-    commands = [("SET", "{order}a", "1"), ("SET", "{order}b", "1"), ("DEL", "{order}a", "{order}b")]
-    request_ids = [tierkv.create_request_id() for _ in commands]
+    events = create_events(
+        ("SET", "{order}a", "1"), ("SET", "{order}b", "1"), ("DEL", "{order}a", "{order}b")
+    )
     async with tierkv.AsyncClient(url) as client:
         with monkeypatch.context() as patch:
             patch.setattr(PipelinePool, "run_pipeline", deny_first_write)
-            for command, request_id in zip(commands, request_ids, strict=True):
-                await client.submit(command, request_id=request_id)
-            with pytest.raises(redis.RedisError):
-                await client.flush()
-        with pytest.raises(tierkv.IndeterminateError, match="was not sent"):
-            await client.write(commands[2], request_id=request_ids[2])
-        for command, request_id in zip(commands, request_ids, strict=True):
-            await client.write(command, request_id=request_id)
+            with pytest.raises(tierkv.WriterFailedError):
+                await consume_events(client, events)
+        await consume_events(client, events)
         assert await client.fetch([("EXISTS", "{order}a", "{order}b")], timeout=30) == [0]
-
-
-async def test_every_flush_raises_until_a_write_with_a_stored_id_has_run(
-    client: tierkv.AsyncClient, batch_errors: list[Exception]
-) -> None:
-    batch_errors.append(redis.ConnectionError())
-    await client.submit(("INCR", "stored"), request_id="stored")
-    for _ in range(3):
-        with pytest.raises(tierkv.IndeterminateError):
-            await client.flush()
-
-
-@pytest.mark.parametrize(
-    "flush_task",
-    [
-        "child",
-        "older",
-        "sibling, stored ID",
-        pytest.param(
-            "sibling",
-            marks=pytest.mark.xfail(
-                reason="journal/bugs/flush-takes-other-error.md",
-                strict=True,
-                raises=pytest.fail.Exception,
-            ),
-        ),
-    ],
-)
-async def test_a_flush_in_another_task_raises_after_that_of_another_consumer(
-    client: tierkv.AsyncClient, batch_errors: list[Exception], flush_task: str
-) -> None:
-    has_failed, has_other_flushed = asyncio.Event(), asyncio.Event()
-
-    async def flush_after(event: asyncio.Event) -> None:
-        await event.wait()
-        await client.flush()
-
-    async def fail_submit() -> None:
-        request_id = tierkv.create_request_id() if "stored ID" in flush_task else None
-        batch_errors.append(redis.ConnectionError())
-        await asyncio.wait([await client.submit(("ERASE", "delegated"), request_id=request_id)])
-
-    other_consumer = asyncio.create_task(flush_after(has_failed))
-    older = asyncio.create_task(flush_after(has_other_flushed)) if flush_task == "older" else None
-    await client.flush()
-    await (asyncio.create_task(fail_submit()) if "sibling" in flush_task else fail_submit())
-    has_failed.set()
-    await asyncio.gather(other_consumer, return_exceptions=True)
-    has_other_flushed.set()
-    with pytest.raises(tierkv.IndeterminateError):
-        await (older or asyncio.create_task(flush_after(has_other_flushed)))
-
-
-async def test_a_flush_returns_after_a_replay_by_another_client(
-    url: str, client: tierkv.AsyncClient, batch_errors: list[Exception]
-) -> None:
-    commands = [("INCR", f"reassigned:{index}") for index in range(3)]
-    request_ids = await fail_submits(client, batch_errors, commands)
-    async with tierkv.AsyncClient(url) as other_client:
-        for command, request_id in zip(commands, request_ids, strict=True):
-            with pytest.raises(tierkv.IndeterminateError):
-                await client.flush()
-            assert await other_client.write(command, request_id=request_id) == 1
-    await client.flush()
-
-
-async def test_a_submit_that_fails_unsent_at_the_limit_is_remembered(
-    url: str, batch_errors: list[Exception], monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr(batch_writer, "_MIN_FAILED_WRITE_LIMIT", 4)
-    commands = [("HSET", "unsent", "name", index) for index in range(5)]
-    request_ids = [tierkv.create_request_id() for _ in commands]
-    batch_errors.append(redis.ConnectionError())
-    async with tierkv.AsyncClient(url, retry_timeout=0, max_pending_writes=2) as client:
-        for command, request_id in zip(commands, request_ids, strict=True):
-            await client.submit(command, request_id=request_id)
-            with pytest.raises(tierkv.IndeterminateError):
-                await client.flush()
-        for command, request_id in zip(commands, request_ids, strict=True):
-            with pytest.raises(tierkv.IndeterminateError, match="was not sent"):
-                await client.write(("ERASE", "unsent"))
-            await client.write(command, request_id=request_id)
-        await client.write(("ERASE", "unsent"))
-
-
-async def test_no_delete_overtakes_a_refused_submit(
-    client: tierkv.AsyncClient, batch_errors: list[Exception]
-) -> None:
-    batch_errors.append(redis.ConnectionError())
-    await asyncio.wait([await client.submit(("INCR", "stopping"))])
-    with pytest.raises(tierkv.IndeterminateError):
-        await client.submit(("SET", "stopped", 1), request_id=tierkv.create_request_id())
-    with pytest.raises(tierkv.IndeterminateError, match="was not sent"):
-        await client.write(("ERASE", "stopped"))
-
-
-@pytest.fixture
-def sending_allowed(monkeypatch: pytest.MonkeyPatch) -> asyncio.Event:
-    """Every pipeline waits for this event."""
-    event = asyncio.Event()
-    run_pipeline = PipelinePool.run_pipeline
-
-    async def wait_and_run(pool: PipelinePool, *arguments: Any) -> None:
-        await event.wait()
-        await run_pipeline(pool, *arguments)
-
-    monkeypatch.setattr(PipelinePool, "run_pipeline", wait_and_run)
-    return event
-
-
-async def test_no_delete_overtakes_a_submit_that_timed_out(
-    url: str, sending_allowed: asyncio.Event
-) -> None:
-    command, request_id = ("SET", "timed out", 1), tierkv.create_request_id()
-    async with tierkv.AsyncClient(url, max_pending_writes=1) as client:
-        await client.submit(("INCR", "timed out:other"))
-        with pytest.raises(asyncio.TimeoutError):
-            await asyncio.wait_for(client.submit(command, request_id=request_id), 0.01)
-        sending_allowed.set()
-        with pytest.raises(tierkv.IndeterminateError, match="was not sent"):
-            await client.write(("ERASE", "timed out"))
-        await client.submit(command, request_id=request_id)
-        await client.flush()
-        await client.write(("ERASE", "timed out"))
-        assert await client.fetch([("EXISTS", "timed out")], timeout=30) == [0]
-
-
-async def test_a_cancelled_submit_does_not_block_an_earlier_one(
-    url: str, sending_allowed: asyncio.Event
-) -> None:
-    async with tierkv.AsyncClient(url, max_pending_writes=1) as client:
-        await client.submit(("INCR", "waiting:other"))
-        earlier, later = (
-            asyncio.create_task(client.submit(command, request_id=tierkv.create_request_id()))
-            for command in [("SET", "waiting", 1), ("ERASE", "waiting")]
-        )
-        await asyncio.sleep(0)
-        later.cancel()
-        await asyncio.wait([later])
-        sending_allowed.set()
-        await (await earlier)
-        with pytest.raises(tierkv.IndeterminateError, match="was not sent"):
-            await client.write(("SET", "waiting", 2))
-
-
-def test_out_of_order_cancellations_are_sorted_once() -> None:
-    write_count, comparison_count = 1000, 0
-
-    class CountedSequence(int):
-        def __lt__(self, other: int) -> bool:
-            nonlocal comparison_count
-            comparison_count += 1
-            return super().__lt__(other)
-
-    def create_position(index: int) -> Position:
-        identity = (b"key", str(index))
-        return Position(CountedSequence(index), identity, {b"key"}, index, True, None, False)
-
-    failed_writes = FailedWrites(write_count)
-    positions = [create_position(index) for index in range(write_count)]
-    for position in reversed(positions):
-        failed_writes.append_write(position)
-    for _ in range(10):
-        assert failed_writes.find_blockers([positions[3]]) == {positions[3]: positions[:3]}
-    assert comparison_count < 5 * write_count
-
-
-async def test_a_client_with_too_many_failed_submits_refuses_all_writes(
-    url: str, batch_errors: list[Exception], monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr(batch_writer, "_MIN_FAILED_WRITE_LIMIT", 2)
-    client = tierkv.AsyncClient(url, retry_timeout=0, max_pending_writes=1)
-    batch_errors.append(redis.ConnectionError())
-    for index in range(10):
-        with suppress(tierkv.IndeterminateError):
-            await client.submit(("SET", "overflow", index), request_id=tierkv.create_request_id())
-    command = ("ERASE", "overflow:other")
-    for call in (client.write(command), client.submit(command), client.flush()):
-        with pytest.raises(RuntimeError, match="new client"):
-            await call
-    with pytest.raises(tierkv.IndeterminateError):
-        await client.aclose()
 
 
 @pytest.mark.parametrize(
@@ -714,40 +377,8 @@ async def test_a_refused_handshake_is_no_result_of_a_submit(
 
     monkeypatch.setattr(pipeline_pool, "_initialize_connection", refuse_first_handshake)
     async with tierkv.AsyncClient(url) as client:
-        for _ in range(2):
-            await client.submit(("SET", "handshake", 1), request_id="set")
-            await client.submit(("ERASE", "handshake"), request_id="erase")
-            with suppress(redis.ResponseError):
-                await client.flush()
+        events = create_events(("SET", "handshake", 1), ("DEL", "handshake"))
+        with pytest.raises(tierkv.WriterFailedError):
+            await consume_events(client, events)
+        await consume_events(client, events)
         assert await client.fetch([("EXISTS", "handshake")], timeout=30) == [0]
-
-
-async def test_a_cancelled_write_is_not_reported_as_applied(
-    tmp_path: Path, batch_errors: list[Exception]
-) -> None:
-    command, erase = ("HSET", "card", "name", "value"), ("ERASE", "card")
-    with run_cluster(tmp_path, flags=["--erasure-deadline=10s", "--gc-grace=1s"]) as cluster:
-        async with tierkv.AsyncClient(f"redis://{HOST}:{cluster.proxy_ports[0]}") as client:
-            batch_errors.append(OSError())
-            await asyncio.gather(
-                client.write(command, request_id="write"),
-                client.submit(erase, request_id="erase"),
-                client.flush(),
-                return_exceptions=True,
-            )
-
-            async def repeat_until_erased(command: tierkv.Command, request_id: str) -> None:
-                while True:
-                    with suppress(redis.ResponseError):
-                        await client.write(command, request_id=request_id)
-                    await asyncio.sleep(0.2)
-
-            with pytest.raises(tierkv.AlreadyAppliedError):
-                await repeat_until_erased(erase, "erase")
-            with pytest.raises(tierkv.IndeterminateError) as error:
-                await repeat_until_erased(command, "write")
-            assert str(error.value.__cause__).startswith("CANCELLED")
-        with tierkv.Client.from_url(cluster.url) as other_client:
-            with pytest.raises(tierkv.IndeterminateError):
-                other_client.execute_once(*command, request_id="write")
-            assert not other_client.redis.exists("card")

@@ -17,7 +17,6 @@ import pytest
 import redis
 
 import tierkv
-from tierkv import batch_writer, failed_writes
 from tierkv.pipeline_pool import PipelinePool
 from tierkv.requests import BACKOFF
 
@@ -61,8 +60,6 @@ class Model:
         # The command of each request ID, or None once its reply is erased.
         self.records: dict[str, list[str] | None] = {}
         self.applied_ids: list[str] = []
-        # An ordered set of the events whose `submit` has returned or raised.
-        self.submitted: dict[Event, None] = {}
         self.required_orders: list[tuple[Event, Event]] = []
 
     async def yield_randomly(self) -> None:
@@ -79,22 +76,18 @@ class Model:
             if self.random.random() < 0.2:
                 self.records[request_id] = None
             if self.records[request_id] is None:
-                return redis.ResponseError("APPLIED earlier")
+                return redis.ResponseError("EXPIREDID a request with this ID already ran")
             if self.records[request_id] != command:
                 return redis.ResponseError("this request ID was used with other arguments")
-        elif command[0] == "IMPORT" and command[2] != "0":
-            return redis.ResponseError("the source time is in the future")
         else:
             self.records[request_id] = command
-            self.applied_ids += [request_id] if command[0] != "IMPORT" else []
+            self.applied_ids.append(request_id)
         return 1
 
     async def run_pipeline(self, request: bytes, _: int, replies: list[Any]) -> None:
         await self.yield_randomly()
         # A node can reorder the writes of a pipeline.
         commands = list(enumerate(parse_commands(request)))
-        # The order of probes depends on hashes, which must not affect the history.
-        commands.sort(key=lambda item: item[1])
         self.random.shuffle(commands)
         results: dict[int, Any] = {}
         for index, (_once, _key, request_id, *command) in commands:
@@ -112,43 +105,28 @@ class Model:
         key_count = self.random.randint(1, 2) if name == "DEL" else 1
         return Event(request_id, name, tuple(self.random.sample(KEYS, key_count)))
 
-    def record_call(self, event: Event) -> None:
-        """No replay of an earlier submit may undo a delete."""
-        if event.name == "DEL" and event not in self.submitted:
-            self.required_orders += ((earlier, event) for earlier in self.submitted)
-
-    async def submit_event(self, event: Event) -> None:
-        self.record_call(event)
-        try:
-            await self.client.submit(event.get_command(), request_id=event.request_id)
-        finally:
-            self.submitted[event] = None
-
-    async def flush_client(self) -> None:
-        await self.client.flush()
-
     async def consume_stream(self, name: str, submit_mode: str, flush_mode: str) -> None:
         events = [self.create_event(f"{name}:{index}") for index in range(20)]
         self.required_orders += combinations(events, 2)
+        writer = self.client.create_writer(skip_used_ids=True)
         for _ in range(MAX_ROUND_COUNT):
-            batch, has_failed = events[: self.random.randint(1, 8)], False
+            batch = events[: self.random.randint(1, 8)]
             for event in batch:
                 await self.yield_randomly()
-                call = self.submit_event(event)
+                submit = writer.submit(event.get_command(), request_id=event.request_id)
                 try:
-                    await (asyncio.create_task(call) if submit_mode == "new task" else call)
+                    await (asyncio.create_task(submit) if submit_mode == "new task" else submit)
                 except tierkv.IndeterminateError:
-                    has_failed = True
                     if submit_mode != "continuing":
                         break
             await self.yield_randomly()
-            call = self.flush_client()
+            call = writer.flush()
             is_direct = self.random.random() < {"own task": 1, "mixed": 0.5}.get(flush_mode, 0)
             try:
                 await (call if is_direct else asyncio.create_task(call))
             except tierkv.IndeterminateError:
-                has_failed = True
-            if not has_failed:
+                writer = self.client.create_writer(skip_used_ids=True)
+            else:
                 missing_ids = {event.request_id for event in batch} - {*self.applied_ids}
                 assert not missing_ids, "flush confirmed writes that have not run"
                 del events[: len(batch)]
@@ -160,12 +138,10 @@ class Model:
     async def write_directly(self, name: str) -> None:
         for index in range(8):
             event = self.create_event(f"{name}:{index}")
-            self.record_call(event)
             for _ in range(self.random.randint(1, 3)):
                 await self.yield_randomly()
                 try:
-                    with suppress(tierkv.AlreadyAppliedError):
-                        await self.client.write(event.get_command(), request_id=event.request_id)
+                    await self.client.write(event.get_command(), request_id=event.request_id)
                 except tierkv.IndeterminateError:
                     continue
                 except redis.ResponseError:
@@ -188,8 +164,6 @@ async def test_replays_lose_no_write_and_undo_no_delete(
     monkeypatch: pytest.MonkeyPatch, submit_mode: str, flush_mode: str
 ) -> None:
     monkeypatch.setattr(BACKOFF, "compute", lambda _: 0)
-    monkeypatch.setattr(batch_writer, "_MIN_FAILED_WRITE_LIMIT", 6)
-    monkeypatch.setattr(failed_writes, "_OVERFLOW_FACTOR", 100, raising=False)
     for seed in range(SEED_COUNT):
         model = Model(seed)
         monkeypatch.setattr(PipelinePool, "run_pipeline", model.run_pipeline)

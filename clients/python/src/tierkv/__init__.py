@@ -5,10 +5,16 @@ from tierkv.client import Client
 from tierkv.errors import (
     AlreadyAppliedError,
     DeadlineExceededError,
+    ErasedError,
+    ExpiredRequestIdError,
     IndeterminateError,
     NotErasedError,
+    NotSentError,
+    UsedRequestIdError,
+    WriterFailedError,
 )
 from tierkv.requests import Command, create_request_id
+from tierkv.writer import Writer
 
 __all__ = [
     "AlreadyAppliedError",
@@ -16,7 +22,13 @@ __all__ = [
     "Client",
     "Command",
     "DeadlineExceededError",
+    "ErasedError",
+    "ExpiredRequestIdError",
     "IndeterminateError",
     "NotErasedError",
+    "NotSentError",
+    "UsedRequestIdError",
+    "Writer",
+    "WriterFailedError",
     "create_request_id",
 ]

@@ -1,14 +1,15 @@
-"""The asyncio client, for the non-cluster endpoint."""
+"""The asyncio client, for the endpoint and the shard port."""
 
 import asyncio
-from collections.abc import Coroutine, Sequence
+from collections.abc import Callable, Sequence
+from contextlib import AsyncExitStack
 from typing import Any
 
-from tierkv.batch_writer import BatchWriter, Submission
 from tierkv.errors import DeadlineExceededError
-from tierkv.failure_reports import get_calling_task
 from tierkv.pipeline_pool import PipelinePool
-from tierkv.requests import Command, check_retry_timeout, create_request_id, get_name
+from tierkv.requests import Command, check_retry_timeout, get_name, resolve_request_id
+from tierkv.write_queue import WriteQueue
+from tierkv.writer import Writer
 
 _READ_COMMANDS = {
     *("GET", "MGET", "GETRANGE", "SUBSTR", "STRLEN", "EXISTS", "TYPE", "PREFETCH", "ERASURE"),
@@ -23,8 +24,9 @@ _MAX_FETCH_TIMEOUT = 60.0
 class AsyncClient:
     """Fetches with a deadline, and writes in batches, exactly once. Use it in one event loop.
 
-    `url` is the `redis://` or `rediss://` address of `proxy_listen`. Fetches and writes use separate
-    connections, so a commit never delays a fetch. `options` go to redis-py's `ConnectionPool`.
+    `url` is the `redis://` or `rediss://` address of `proxy_listen` or `shard_listen`. Fetches and
+    writes use separate connections, so a commit never delays a fetch. `options` go to redis-py's
+    `ConnectionPool`.
     """
 
     def __init__(
@@ -43,7 +45,11 @@ class AsyncClient:
                 f"max_concurrent_fetches ({max_concurrent_fetches}) must be at least 1"
             )
         self._read_pool = PipelinePool(url, max_concurrent_fetches, options)
-        self._writer = BatchWriter(PipelinePool(url, 1, options), retry_timeout, max_pending_writes)
+        self._create_queue: Callable[[bool], WriteQueue] = lambda skip_used_ids: WriteQueue(
+            PipelinePool(url, 1, options), retry_timeout, max_pending_writes, skip_used_ids
+        )
+        self._own_queue = self._create_queue(False)
+        self._open_queues = {self._own_queue}
         self._fetches: set[asyncio.Task[None]] = set()
         self._is_closed = False
 
@@ -71,7 +77,7 @@ class AsyncClient:
         request = self._read_pool.pack_commands(frames)
         replies: list[Any] = []
         # The task outlives a missed deadline, because cancelling it would close its connection.
-        task = asyncio.create_task(self._run_fetch(request, len(frames), replies))
+        task = asyncio.create_task(self._read_pool.collect_replies(request, len(frames), replies))
         self._fetches.add(task)
         task.add_done_callback(self._fetches.discard)
         await asyncio.wait([task], timeout=deadline - loop.time())
@@ -84,55 +90,50 @@ class AsyncClient:
         Several commands form a transaction in one slot, whose reply is a list. Concurrent calls
         share a batch. Cancelling the call does not withdraw a queued write.
         """
-        return await (await self._add_write(commands, request_id, None))
+        once_id = resolve_request_id(request_id)
+        return await (await self._own_queue.add_write(commands, once_id, is_submitted=False))
 
-    # `submit` and `flush` identify their task before they return the coroutine, because
-    # `asyncio.gather` and `asyncio.wait_for` run it in another one.
-    def submit(
+    def create_writer(self, *, skip_used_ids: bool = False) -> Writer:
+        """Return a writer for one consumer, with its own connection and `max_pending_writes`.
+
+        With `skip_used_ids`, `UsedRequestIdError` does not fail the writer, so it can replay events
+        whose replies are erased. It is off because it hides a write that reuses another's ID. Turn
+        it on if each ID names one write (journal/stream-writer.md).
+        """
+        self._check_open()
+        queue = self._create_queue(skip_used_ids)
+        self._open_queues.add(queue)
+        return Writer(queue, on_close=lambda: self._open_queues.discard(queue))
+
+    async def submit(
         self, *commands: Command, request_id: str | None = None
-    ) -> "Coroutine[Any, Any, asyncio.Future[Any]]":
-        """Like `write`, but return the reply's future at once. Call `flush` to learn of failures.
+    ) -> "asyncio.Future[Any]":
+        """`Writer.submit` on the queue of `write`, so a failure ends that method too."""
+        once_id = resolve_request_id(request_id)
+        return await self._own_queue.add_write(commands, once_id, is_submitted=True)
 
-        The call waits only while `max_pending_writes` writes have no outcome. Once a submitted write
-        must be repeated, this method queues nothing and raises `IndeterminateError` until `flush`.
-        If that write has a `request_id`, later writes of its key fail until it has been repeated.
-        """
-        submission = self._writer.create_submission(has_stored_id=request_id is not None)
-        return self._add_write(commands, request_id, submission)
-
-    def flush(self) -> Coroutine[Any, Any, None]:
-        """Wait for the submitted writes, and raise an error if any failed since the previous call.
-
-        A failed command inside a transaction counts. `AlreadyAppliedError` does not. The error can
-        be that of another task's write, whose own `flush` raises too. A further call before
-        the replay raises again if the write has a `request_id`.
-        """
-        return self._writer.flush(get_calling_task())
+    async def flush(self) -> None:
+        """`Writer.flush` for the writes of this client's own `submit`."""
+        await self._own_queue.flush()
 
     async def aclose(self) -> None:
-        """Flush, and close all connections."""
+        """Close all writers and connections, and raise any failure that no `flush` has raised."""
         self._is_closed = True
-        try:
-            await self._writer.close()
-        finally:
-            for task in self._fetches:
-                task.cancel()
-            await asyncio.gather(*self._fetches, return_exceptions=True)
-            await self._read_pool.close()
+        queues = list(self._open_queues)
+        async with AsyncExitStack() as stack:
+            stack.push_async_callback(self._close_read_pool)
+            for queue in queues:
+                stack.push_async_callback(queue.close)
+        for queue in queues:
+            if not queue.has_flush_raised:
+                await queue.flush()
+
+    async def _close_read_pool(self) -> None:
+        for task in self._fetches:
+            task.cancel()
+        await asyncio.gather(*self._fetches, return_exceptions=True)
+        await self._read_pool.close()
 
     def _check_open(self) -> None:
         if self._is_closed:
             raise RuntimeError("the client is closed")
-
-    async def _run_fetch(self, request: bytes, reply_count: int, replies: list[Any]) -> None:
-        try:
-            await self._read_pool.run_pipeline(request, reply_count, replies)
-        except Exception as error:
-            replies += [error] * (reply_count - len(replies))
-
-    async def _add_write(
-        self, commands: Sequence[Command], request_id: str | None, submission: Submission | None
-    ) -> "asyncio.Future[Any]":
-        self._check_open()
-        once_id = create_request_id() if request_id is None else request_id
-        return await self._writer.add_write(commands, once_id, submission)

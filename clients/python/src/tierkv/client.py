@@ -7,8 +7,9 @@ from collections.abc import Callable, Mapping, Sequence
 from itertools import chain
 from typing import Any, TypeVar
 
-from redis.cluster import RedisCluster
-from redis.exceptions import AuthenticationError, MovedError
+from redis import Redis, RedisCluster
+from redis.crc import key_slot
+from redis.exceptions import AuthenticationError, MovedError, RedisClusterException
 from redis.typing import EncodableT, KeyT
 
 from tierkv.errors import (
@@ -19,9 +20,8 @@ from tierkv.errors import (
     has_error_code,
     is_transient,
 )
-from tierkv.failed_writes import create_probe, get_cancellation_marker, resolve_applied_reply
-from tierkv.node_pipelines import reload_slot_map, run_pipelines
-from tierkv.requests import BACKOFF, Command, check_retry_timeout, create_request_id, get_key
+from tierkv.node_pipelines import ClusterRouter, EndpointRouter, Request
+from tierkv.requests import BACKOFF, Command, check_retry_timeout, get_key, resolve_request_id
 
 _Reply = TypeVar("_Reply")
 # This many redirects are followed even after `retry_timeout`.
@@ -38,23 +38,34 @@ class Client:
     application itself can repeat the call, as a queue consumer does after a crash.
 
     A write raises `IndeterminateError` if its outcome is still unknown after `retry_timeout`
-    seconds, and redis-py's `ResponseError` if the command is invalid.
+    seconds, `ErasedError` if its key is erased, and redis-py's `ResponseError` if it is invalid.
     """
 
-    def __init__(self, redis: RedisCluster, *, retry_timeout: float = 30.0) -> None:
+    def __init__(self, redis: Redis | RedisCluster, *, retry_timeout: float = 30.0) -> None:
         check_retry_timeout(retry_timeout)
         self.redis = redis
         self.retry_timeout = retry_timeout
+        self._router = (
+            ClusterRouter(redis) if isinstance(redis, RedisCluster) else EndpointRouter(redis)
+        )
 
     @classmethod
     def from_url(cls, url: str, *, retry_timeout: float = 30.0, **options: Any) -> "Client":
-        """Connect to a `redis://` or `rediss://` URL. `options` go to `RedisCluster`."""
+        """Connect to a `redis://` or `rediss://` URL of any port.
+
+        `options` go to `Redis` on the endpoint, and to `RedisCluster` on the other ports.
+        """
         # redis-py 7 has no timeout, so it would wait forever for a paused node.
         options = {"socket_timeout": 5.0, "socket_connect_timeout": 2.0, **options}
-        return cls(RedisCluster.from_url(url, **options), retry_timeout=retry_timeout)
+        try:
+            return cls(RedisCluster.from_url(url, **options), retry_timeout=retry_timeout)
+        except RedisClusterException as error:
+            if "Cluster mode is not enabled" not in str(error):
+                raise
+        return cls(Redis.from_url(url, **options), retry_timeout=retry_timeout)
 
     def close(self) -> None:
-        self.redis.close()
+        self._router.close()
 
     def __enter__(self) -> "Client":
         return self
@@ -65,10 +76,10 @@ class Client:
     def execute_once(self, *command: EncodableT, request_id: str | None = None) -> Any:
         """Run one write command and return its reply, without redis-py's conversions."""
         arguments = self._encode_command(command)
+        key = arguments[1]
         return self._run_once(
             request_id,
-            lambda once_id, _: self._send_command("ONCE", arguments[1], once_id, *arguments),
-            key=arguments[1],
+            lambda once_id, _: self._send_commands(key, ("ONCE", key, once_id, *arguments)),
         )
 
     def execute_transaction(
@@ -80,13 +91,14 @@ class Client:
         """
         encoded = [self._encode_command(command) for command in commands]
         keys = [arguments[1] for arguments in encoded]
-        if len({self.redis.keyslot(key) for key in keys}) != 1:
+        if len({key_slot(key) for key in keys}) != 1:
             raise ValueError("commands must be one or more commands whose keys share a slot")
-        return self._run_once(
-            request_id,
-            lambda once_id, _: self._send_transaction(keys[0], once_id, encoded),
-            key=keys[0],
-        )
+
+        def send_transaction(once_id: str, _: bool) -> list[Any]:
+            once = ("ONCE", keys[0], once_id)
+            return list(self._send_commands(keys[0], ("MULTI",), once, *encoded, ("EXEC",)))
+
+        return self._run_once(request_id, send_transaction)
 
     def execute_batch(
         self, commands: Sequence[Command], *, request_id: str | None = None
@@ -100,8 +112,8 @@ class Client:
         keys = [arguments[1] for arguments in encoded]
         if len(set(keys)) < len(keys):
             raise ValueError("commands repeats a key; use execute_transaction for ordered writes")
-        batch_id = create_request_id() if request_id is None else request_id
-        requests: list[tuple[bytes, Command]] = [
+        batch_id = resolve_request_id(request_id)
+        requests: list[Request] = [
             (key, ("ONCE", key, _derive_request_id(batch_id, index), *encoded[index]))
             for index, key in enumerate(keys)
         ]
@@ -109,7 +121,7 @@ class Client:
 
         def send_unanswered(batch_id: str, is_repeat: bool) -> list[Any]:
             indexes = [index for index in range(len(keys)) if index not in replies]
-            results = run_pipelines(self.redis, [requests[index] for index in indexes])
+            results = self._router.send_requests([requests[index] for index in indexes])
             unresolved = None
             for index, result in zip(indexes, results, strict=True):
                 outcome = None
@@ -162,8 +174,9 @@ class Client:
 
         Raise `NotErasedError` if the key was written again or restored since `receipt`.
         """
+        command = self._encode_command(("ERASURE", key, receipt))
         try:
-            state = self._retry(lambda: self._send_command("ERASURE", key, receipt))
+            state = self._retry(lambda: self._send_commands(command[1], command))
         except CLIENT_ERRORS as error:
             if has_error_code(error, ["NOTERASED"]):
                 raise NotErasedError(str(error)) from error
@@ -179,22 +192,13 @@ class Client:
         encoder = self.redis.get_encoder()
         return [bytes(encoder.encode(argument)) for argument in command]
 
-    def _send_command(self, name: str, key: KeyT, *arguments: EncodableT) -> Any:
-        try:
-            return self.redis.execute_command(name, key, *arguments)
-        except CLIENT_ERRORS as error:
-            # redis-py keeps its slot map after the errors of an isolated node.
-            if is_transient(error):
-                reload_slot_map(self.redis, [self.redis.get_node_from_key(key).name])
-            raise
-
-    def _send_transaction(self, key: bytes, once_id: str, commands: Sequence[Command]) -> list[Any]:
-        frames: list[Command] = [("MULTI",), ("ONCE", key, once_id), *commands, ("EXEC",)]
-        results = run_pipelines(self.redis, [(key, frame) for frame in frames])
-        for result in results:
-            if isinstance(result, Exception):
-                raise result
-        return list(results[-1])
+    def _send_commands(self, key: bytes, *commands: Command) -> Any:
+        """Return the last reply, or raise the first error."""
+        replies = self._router.send_requests([(key, command) for command in commands])
+        for reply in replies:
+            if isinstance(reply, Exception):
+                raise reply
+        return replies[-1]
 
     def _retry(self, send: Callable[[], _Reply]) -> _Reply:
         deadline = time.monotonic() + self.retry_timeout
@@ -210,39 +214,21 @@ class Client:
             time.sleep(min(BACKOFF.compute(failure_count), remaining_seconds))
             failure_count = min(failure_count + 1, 16)
 
-    def _run_once(
-        self,
-        request_id: str | None,
-        send: Callable[[str, bool], _Reply],
-        *,
-        key: bytes | None = None,
-    ) -> _Reply:
-        """Call `send` with the request ID, and with whether the call is a repeat.
-
-        `key` is the write's first key. It is None for a batch, whose IDs are never cancelled.
-        """
-        once_id = create_request_id() if request_id is None else request_id
+    def _run_once(self, request_id: str | None, send: Callable[[str, bool], _Reply]) -> _Reply:
+        """Call `send` with the request ID, and with whether the call is a repeat."""
+        once_id = resolve_request_id(request_id)
         self._encode_command(("ONCE", once_id))
         attempt_count = 0
 
         def send_attempt() -> _Reply:
             nonlocal attempt_count
             attempt_count += 1
-            try:
-                return send(once_id, attempt_count > 1)
-            except CLIENT_ERRORS as error:
-                if key is None or not has_error_code(error, ["APPLIED"]):
-                    raise
-                probe = create_probe(get_cancellation_marker((key, once_id)), is_cancelling=False)
-                [reply] = run_pipelines(self.redis, [(key, probe)])
-                raise resolve_applied_reply(error, reply) from None
+            return send(once_id, attempt_count > 1)
 
         try:
             return self._retry(send_attempt)
         except Exception as error:
-            # redis-py logs in again when it resends a command by itself.
-            is_repeat = attempt_count > 1 or isinstance(error, AuthenticationError)
-            if outcome := get_outcome_error(error, once_id, is_repeat=is_repeat):
+            if outcome := get_outcome_error(error, once_id, is_repeat=attempt_count > 1):
                 raise outcome from error
             raise
 

@@ -27,10 +27,34 @@ class NotSentError(IndeterminateError):
     """
 
     def __str__(self) -> str:
+        return "the write was not sent, because an earlier one failed; repeat both in their order"
+
+
+class WriterFailedError(IndeterminateError):
+    """A submitted write failed, so later ones may not have run. Replay with a new writer.
+
+    `request_id` is that of the first failed write, and `__cause__` is its error.
+    """
+
+    def __str__(self) -> str:
         return (
-            "the write was not sent, because an earlier one failed; call flush and repeat both, "
-            "or create a new client to give up on the earlier one"
+            "a submitted write failed; replay all since the last successful flush with a new writer"
         )
+
+
+class ExpiredRequestIdError(IndeterminateError):
+    """This call changed nothing, and the cluster cannot tell whether the same write ran earlier."""
+
+    def __str__(self) -> str:
+        return "request_id is too old to be repeated, so the write did not run now; check the data"
+
+
+class UsedRequestIdError(ExpiredRequestIdError):
+    """A write with `request_id` ran earlier. Its arguments are erased, so it can be another one."""
+
+
+class ErasedError(exceptions.ResponseError):
+    """The write stored nothing, because one of its keys was erased within `erase_block`."""
 
 
 class HandshakeError(exceptions.ResponseError):
@@ -38,7 +62,7 @@ class HandshakeError(exceptions.ResponseError):
 
 
 class AlreadyAppliedError(exceptions.RedisError):
-    """The request ID ran once, earlier, and the cluster no longer keeps its reply."""
+    """Never raised. Programs for 0.2.0 catch it as success; see `UsedRequestIdError`."""
 
 
 class NotErasedError(exceptions.ResponseError):
@@ -59,7 +83,9 @@ _ACCESS_ERRORS = (
 # Prefixes of `ERR` replies that depend on the state of a connection or node, not on the write.
 _NODE_FAULTS = ("Protocol error", "internal error")
 # Prefixes of `ERR` replies that depend on a node's release or settings.
-_NODE_LIMITS = ("unknown command", "a write of")
+_NODE_LIMITS = ("unknown command", "a write of", "the direct port")
+# A node of 0.2.0 sends `APPLIED`, also for a request ID that was used for another write.
+_EXPIRED_ID_CODES = ["EXPIREDID", "APPLIED"]
 
 
 def has_error_code(error: BaseException, codes: Sequence[str]) -> bool:
@@ -67,11 +93,19 @@ def has_error_code(error: BaseException, codes: Sequence[str]) -> bool:
     return isinstance(error, exceptions.ResponseError) and str(error).partition(" ")[0] in codes
 
 
+def _is_access_error(error: BaseException) -> bool:
+    """Return whether `error` depends on the connection's user or name, not on the write."""
+    return isinstance(error, _ACCESS_ERRORS) or has_error_code(error, ["NOWATCH"])
+
+
 def is_transient(error: BaseException) -> bool:
     """Return whether a later attempt of the same request can succeed."""
     if isinstance(error, _ACCESS_ERRORS):
         # A reload of the users ends a changed user's sessions, but a new connection can log in.
         return str(error).startswith("This user was changed")
+    if has_error_code(error, ["NOWATCH"]):
+        # An undeclared connection gets it once, after any client has lost a watch of the key.
+        return "is declared" not in str(error)
     if has_error_code(error, ["INDETERMINATE", "UNAVAILABLE"]) or isinstance(
         error,
         exceptions.ConnectionError
@@ -95,15 +129,15 @@ def is_transient(error: BaseException) -> bool:
 
 def is_unknown(error: BaseException) -> bool:
     """Return whether `error` says that the record of an earlier attempt gave no answer."""
-    return has_error_code(error, ["CORRUPT", "EXPIREDID", "CANCELLED"]) or str(error).startswith(
+    return has_error_code(error, ["CORRUPT", *_EXPIRED_ID_CODES]) or str(error).startswith(
         _NODE_FAULTS
     )
 
 
 def is_write_result(error: BaseException) -> bool:
     """Return whether `error` is the result of a write, so that a repeat with its ID changes nothing."""
-    return isinstance(error, exceptions.ResponseError | AlreadyAppliedError) and not (
-        isinstance(error, _ACCESS_ERRORS) or is_transient(error) or is_unknown(error)
+    return isinstance(error, exceptions.ResponseError) and not (
+        _is_access_error(error) or is_transient(error) or is_unknown(error)
     )
 
 
@@ -113,10 +147,13 @@ def get_outcome_error(error: Exception, request_id: str, *, is_repeat: bool) -> 
     `is_repeat` says that an earlier attempt may have reached a node.
     """
     outcome: Exception
-    is_denied = isinstance(error, _ACCESS_ERRORS) and not is_transient(error)
+    is_denied = _is_access_error(error) and not is_transient(error)
     is_denied |= str(error).startswith(_NODE_LIMITS)
-    if has_error_code(error, ["APPLIED"]):
-        outcome = AlreadyAppliedError(str(error))
+    if has_error_code(error, _EXPIRED_ID_CODES):
+        has_run = has_error_code(error, ["APPLIED"]) or "already ran" in str(error)
+        outcome = (UsedRequestIdError if has_run else ExpiredRequestIdError)(request_id)
+    elif has_error_code(error, ["ERASED"]):
+        outcome = ErasedError(str(error))
     elif not is_repeat if is_denied else is_write_result(error):
         return None
     else:

@@ -28,10 +28,12 @@ async def _read_reply(connection: AbstractConnection) -> Any:
 
 
 async def _initialize_connection(connection: AbstractConnection) -> None:
+    """Accept the ports that forward: the endpoint, which has no slot map, and the shard port."""
     await connection.on_connect()
-    await connection.send_command("CLUSTER", "MYID")
-    if not isinstance(await _read_reply(connection), ResponseError):
-        raise ResponseError("url names a cluster port; use proxy_listen, by default 3000 higher")
+    await connection.send_command("CLUSTER", "SLOTS")
+    slot_ranges = await _read_reply(connection)
+    if isinstance(slot_ranges, list) and len({tuple(entry[2][:2]) for entry in slot_ranges}) > 1:
+        raise ResponseError("url names a direct port; use proxy_listen, by default 3000 higher")
 
 
 class PipelinePool:
@@ -58,6 +60,13 @@ class PipelinePool:
             await asyncio.wait_for(self._exchange(request, reply_count, replies), self._timeout)
         except asyncio.TimeoutError:
             raise TimeoutError(f"a pipeline exceeded socket_timeout ({self._timeout} s)") from None
+
+    async def collect_replies(self, request: bytes, reply_count: int, replies: list[Any]) -> None:
+        """Like `run_pipeline`, but the pipeline's error stands for each reply that is missing."""
+        try:
+            await self.run_pipeline(request, reply_count, replies)
+        except Exception as error:
+            replies += [error] * (reply_count - len(replies))
 
     async def close(self) -> None:
         await self._pool.disconnect()

@@ -23,6 +23,10 @@ def create_request_id() -> str:
     return str(uuid.UUID(int=high_bits << 64 | low_bits))
 
 
+def resolve_request_id(request_id: str | None) -> str:
+    return create_request_id() if request_id is None else request_id
+
+
 def get_key(command: Command) -> Any:
     if isinstance(command, str | bytes) or len(command) < 2:
         raise ValueError("a command must be a sequence of a name, a key and any other arguments")

@@ -1,0 +1,304 @@
+"""Sends queued writes in batches, and repeats each with its request ID until it has an outcome.
+
+One batch is in flight at a time. A node can refuse a write and apply the next one, so two writes
+of one key share a batch only if their order does not matter.
+"""
+
+import asyncio
+import time
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from itertools import islice
+from typing import Any
+
+from tierkv.errors import (
+    ErasedError,
+    ExpiredRequestIdError,
+    IndeterminateError,
+    NotSentError,
+    UsedRequestIdError,
+    WriterFailedError,
+    get_outcome_error,
+    is_transient,
+    is_write_result,
+)
+from tierkv.pipeline_pool import PipelinePool, yield_if_due
+from tierkv.requests import BACKOFF, Command, get_name
+
+_MAX_BATCH_WRITES = 4096
+_MAX_BATCH_BYTES = 4 << 20
+_INCREMENTS = {"INCR", "INCRBY", "DECR", "DECRBY", "HINCRBY"}
+_EXPIRATIONS = {"EXPIRE", "PEXPIRE", "HEXPIRE", "HPEXPIRE"}
+_KEY_RANGES = {
+    **dict.fromkeys(["DEL", "UNLINK", "ERASE"], slice(1, None)),
+    **dict.fromkeys(["MSET", "MSETNX"], slice(1, None, 2)),
+}
+
+
+@dataclass(eq=False, slots=True)
+class _Write:
+    keys: set[bytes]
+    # Writes with equal values commute.
+    commutation_class: object
+    request_id: str
+    request: bytes
+    reply_count: int
+    future: "asyncio.Future[Any]"
+    # The caller learns the outcome from `flush`.
+    is_submitted: bool
+    has_capacity: bool = False
+    attempt_count: int = 0
+    first_failure_time: float | None = None
+    is_finished: bool = False
+
+
+def _get_commutation_class(commands: Sequence[Command], names: Sequence[str]) -> object:
+    """Increments commute, also if each is followed by the same relative expiration."""
+    if not all(name in _INCREMENTS or name in _EXPIRATIONS for name in names):
+        return object()
+    pairs = zip(commands, names, strict=True)
+    return [None if name in _INCREMENTS else tuple(command) for command, name in pairs]
+
+
+def _find_error(replies: Sequence[Any]) -> Exception | None:
+    return next((reply for reply in replies if isinstance(reply, Exception)), None)
+
+
+def _select_batch(queue: Sequence[_Write]) -> list[_Write]:
+    """Return the writes that commute with every earlier queued write of their keys."""
+    batch: list[_Write] = []
+    batch_bytes = 0
+    # None marks a key with a write that waits for a later batch.
+    classes: dict[bytes, object] = {}
+    for write in queue:
+        own_class = write.commutation_class
+        is_ready = all(classes.get(key, own_class) == own_class for key in write.keys)
+        classes.update(dict.fromkeys(write.keys, own_class if is_ready else None))
+        if is_ready:
+            batch.append(write)
+            batch_bytes += len(write.request)
+            if len(batch) == _MAX_BATCH_WRITES or batch_bytes >= _MAX_BATCH_BYTES:
+                break
+    return batch
+
+
+class WriteQueue:
+    """The first submitted write that fails ends all others, and the queue accepts no more."""
+
+    def __init__(
+        self,
+        pool: PipelinePool,
+        retry_timeout: float,
+        max_pending_writes: int,
+        skip_used_ids: bool,
+    ) -> None:
+        self._pool = pool
+        self._retry_timeout = retry_timeout
+        self._capacity = asyncio.Semaphore(max_pending_writes)
+        self._admission_lock = asyncio.Lock()
+        self._skipped_errors = (ErasedError, UsedRequestIdError) if skip_used_ids else ErasedError
+        self._queue: list[_Write] = []
+        # An ordered set of the writes that wait for capacity.
+        self._waiting_writes: dict[_Write, None] = {}
+        self._sender: asyncio.Task[None] | None = None
+        self._batch_finished = asyncio.Event()
+        self._is_restart_requested = False
+        self._is_closed = False
+        # The request ID and the error of the first submitted write that failed.
+        self._failure: tuple[str, Exception] | None = None
+        self.has_flush_raised = False
+        self.erased_count = 0
+
+    async def add_write(
+        self, commands: Sequence[Command], request_id: str, *, is_submitted: bool
+    ) -> "asyncio.Future[Any]":
+        """Queue one command or one transaction, after waiting for capacity."""
+        if self._is_closed:
+            raise RuntimeError("the client or writer is closed")
+        if self.has_flush_raised:
+            # With an `IndeterminateError`, a loop that replays on this queue would never end.
+            raise RuntimeError("a submit has failed; replay with a new writer from create_writer")
+        if self._failure:
+            raise NotSentError(request_id)
+        write = self._create_write(commands, request_id, is_submitted)
+        await self._acquire_capacity(write)
+        self._queue.append(write)
+        self._start_sender()
+        await yield_if_due(len(self._queue))
+        return write.future
+
+    async def flush(self) -> None:
+        await self._wait_for_writes()
+        if self._failure:
+            self.has_flush_raised = True
+            request_id, cause = self._failure
+            raise WriterFailedError(request_id) from cause
+
+    async def close(self) -> None:
+        """Finish all writes. If the call is cancelled, the rest get `IndeterminateError`."""
+        self._is_closed = True
+        try:
+            await self._wait_for_writes()
+        finally:
+            self._abandon_writes(self._list_writes())
+            if self._sender is not None:
+                self._sender.cancel()
+                await asyncio.wait([self._sender])
+            await self._pool.close()
+
+    def _create_write(
+        self, commands: Sequence[Command], request_id: str, is_submitted: bool
+    ) -> _Write:
+        names = [get_name(command) for command in commands]
+        if not names or {"MULTI", "EXEC", "DISCARD", "ONCE"}.intersection(names):
+            raise ValueError("commands must be one or more data commands")
+        keys = {
+            bytes(self._pool.encoder.encode(key))
+            for command, name in zip(commands, names, strict=True)
+            for key in command[_KEY_RANGES.get(name, slice(1, 2))]
+        }
+        once = ("ONCE", commands[0][1], request_id)
+        frames: list[Command] = [(*once, *commands[0])]
+        if len(commands) > 1:
+            frames = [("MULTI",), once, *commands, ("EXEC",)]
+        request = self._pool.pack_commands(frames)
+        commutation_class = _get_commutation_class(commands, names)
+        future = asyncio.get_running_loop().create_future()
+        return _Write(
+            keys, commutation_class, request_id, request, len(frames), future, is_submitted
+        )
+
+    async def _acquire_capacity(self, write: _Write) -> None:
+        self._waiting_writes[write] = None
+        try:
+            # The semaphore alone lets a new write pass one that it has woken.
+            async with self._admission_lock:
+                await self._capacity.acquire()
+        except asyncio.CancelledError:
+            # The stream's replay repeats a cancelled submit, so no later write may run first.
+            self._abandon_writes([write])
+            raise
+        finally:
+            del self._waiting_writes[write]
+        if write.is_finished:
+            self._capacity.release()
+            raise NotSentError(write.request_id)
+        write.has_capacity = True
+
+    def _list_writes(self) -> list[_Write]:
+        return [*self._queue, *self._waiting_writes]
+
+    async def _wait_for_writes(self) -> None:
+        for write in self._list_writes():
+            while not write.is_finished:
+                self._start_sender()
+                await self._batch_finished.wait()
+
+    def _start_sender(self) -> None:
+        # A running sender can be cancelled already.
+        self._is_restart_requested = self._sender is not None and not self._sender.done()
+        if self._queue and not self._is_restart_requested:
+            self._sender = asyncio.create_task(self._send_queue())
+            self._sender.add_done_callback(self._restart_cancelled_sender)
+
+    def _restart_cancelled_sender(self, sender: "asyncio.Task[None]") -> None:
+        """`asyncio.run` cancels all tasks at its end, and their cleanup can still wait for writes."""
+        if sender.cancelled():
+            self._remove_finished_writes()
+            if self._is_restart_requested:
+                self._start_sender()
+
+    async def _send_queue(self) -> None:
+        failure_count = 0
+        self._remove_finished_writes()
+        while self._queue:
+            batch = _select_batch(self._queue)
+            await self._send_batch(batch)
+            self._remove_finished_writes()
+            if any(write.is_finished for write in batch):
+                failure_count = 0
+            else:
+                await asyncio.sleep(BACKOFF.compute(failure_count))
+                failure_count = min(failure_count + 1, 16)
+                self._remove_finished_writes()
+
+    async def _send_batch(self, batch: Sequence[_Write]) -> None:
+        for write in batch:
+            write.attempt_count += 1
+        request = b"".join(write.request for write in batch)
+        reply_count = sum(write.reply_count for write in batch)
+        replies: list[Any] = []
+        await self._pool.collect_replies(request, reply_count, replies)
+        remaining_replies = iter(replies)
+        failures: dict[_Write, Exception] = {}
+        for write_count, write in enumerate(batch, 1):
+            await yield_if_due(write_count)
+            own_replies = list(islice(remaining_replies, write.reply_count))
+            result = _find_error(own_replies) or own_replies[-1]
+            if isinstance(result, Exception):
+                if is_transient(result) and self._record_failure(write) < self._retry_timeout:
+                    continue
+                is_repeat = write.attempt_count > 1
+                result = get_outcome_error(result, write.request_id, is_repeat=is_repeat) or result
+                # No repeat can apply a write whose ID has expired.
+                if not is_write_result(result) and not isinstance(result, ExpiredRequestIdError):
+                    failures[write] = result
+                    continue
+            self._finish_write(write, result)
+        for write, error in failures.items():
+            self._finish_write(write, error)
+        if failures:
+            self._abandon_writes(self._list_dependent_writes(failures))
+
+    def _list_dependent_writes(self, failed_writes: Iterable[_Write]) -> list[_Write]:
+        """Return the writes that must not run before the caller has repeated `failed_writes`."""
+        keys = {key for write in failed_writes for key in write.keys}
+        dependent_writes = []
+        for write in self._list_writes():
+            if not write.is_finished and write.keys & keys:
+                keys |= write.keys
+                dependent_writes.append(write)
+        return dependent_writes
+
+    def _abandon_writes(self, writes: Iterable[_Write]) -> None:
+        for write in writes:
+            error_class = IndeterminateError if write.attempt_count else NotSentError
+            self._finish_write(write, error_class(write.request_id))
+        self._notify_waiters()
+
+    def _record_failure(self, write: _Write) -> float:
+        """Return the seconds since the first failure of `write`."""
+        now = time.monotonic()
+        if write.first_failure_time is None:
+            write.first_failure_time = now
+        return now - write.first_failure_time
+
+    def _finish_write(self, write: _Write, result: Any) -> None:
+        if write.is_finished:
+            return
+        write.is_finished = True
+        if write.has_capacity:
+            self._capacity.release()
+        self.erased_count += isinstance(result, ErasedError)
+        if write.is_submitted and not self._failure:
+            error = _find_error(result if isinstance(result, list) else [result])
+            if error and not isinstance(error, self._skipped_errors):
+                self._failure = write.request_id, error
+        if write.future.cancelled():
+            return
+        if isinstance(result, Exception):
+            write.future.set_exception(result)
+            # Keeps asyncio from logging the error if the caller relies on `flush`.
+            write.future.exception()
+        else:
+            write.future.set_result(result)
+
+    def _remove_finished_writes(self) -> None:
+        if self._failure:
+            self._abandon_writes(self._list_writes())
+        self._queue = [write for write in self._queue if not write.is_finished]
+        self._notify_waiters()
+
+    def _notify_waiters(self) -> None:
+        self._batch_finished.set()
+        self._batch_finished.clear()
