@@ -18,7 +18,7 @@ COUNTRIES = ["NZ", "DE", "BR", "JP"]
 
 
 def materialize_profiles(address: str, directory: Path, card_count: int) -> FeatureStore:
-    """Generate synthetic profiles in `directory`, and load them into the cluster at `address`."""
+    """Generate synthetic profiles in `directory`, and load them through the endpoint at `address`."""
     now = datetime.now(timezone.utc)
     generator = random.Random(0)
     profiles = {
@@ -41,7 +41,7 @@ def materialize_profiles(address: str, directory: Path, card_count: int) -> Feat
         project=PROJECT,
         provider="local",
         registry=str(directory / "registry.db"),
-        online_store={"type": "redis", "redis_type": "redis_cluster", "connection_string": address},
+        online_store={"type": "redis", "connection_string": address},
         entity_key_serialization_version=KEY_SERIALIZATION_VERSION,
     )
     store = FeatureStore(repo_path=str(directory), config=config)

@@ -6,6 +6,7 @@ import time
 from dataclasses import dataclass, field
 from pathlib import Path
 
+import redis
 from feast import FeatureStore
 
 import tierkv
@@ -30,6 +31,10 @@ def get_velocity_key(card_id: int) -> str:
     return f"fraud_example:velocity:{card_id}"
 
 
+def list_card_keys(card_id: int) -> list[bytes | str]:
+    return [get_profile_key(card_id), get_velocity_key(card_id)]
+
+
 def count_payment(client: tierkv.Client, payment: Payment) -> int:
     """Return the number of the card's payments in the current window, with this one."""
     key = get_velocity_key(payment.card_id)
@@ -41,7 +46,10 @@ def count_payment(client: tierkv.Client, payment: Payment) -> int:
 
 
 def score_payment(store: FeatureStore, client: tierkv.Client, payment: Payment) -> str:
-    payment_count = count_payment(client, payment)
+    try:
+        payment_count = count_payment(client, payment)
+    except tierkv.ErasedError:
+        return f"card {payment.card_id} is erased, so its payment is not recorded"
     profile = store.get_online_features(FEATURES, [{"card_id": payment.card_id}]).to_dict()
     mean_amount, home_country = profile["mean_amount"][0], profile["home_country"][0]
     has_profile = mean_amount is not None
@@ -58,8 +66,7 @@ def score_payment(store: FeatureStore, client: tierkv.Client, payment: Payment) 
 
 def erase_card(client: tierkv.Client, card_id: int, wait_seconds: float) -> str:
     """Delete the card's keys, and wait up to `wait_seconds` for their physical erasure."""
-    keys: list[bytes | str] = [get_profile_key(card_id), get_velocity_key(card_id)]
-    receipts = {key: client.erase(key) for key in keys}
+    receipts = {key: client.erase(key) for key in list_card_keys(card_id)}
     deadline = time.monotonic() + wait_seconds
     while not all(client.is_erased(key, receipt) for key, receipt in receipts.items()):
         if time.monotonic() >= deadline:
@@ -68,9 +75,16 @@ def erase_card(client: tierkv.Client, card_id: int, wait_seconds: float) -> str:
     return "complete"
 
 
+def unblock_card(address: str, card_id: int) -> None:
+    """Admit writes of a card that an earlier run has erased. This needs the admin role."""
+    with redis.Redis.from_url(f"redis://{address}") as admin:
+        for key in list_card_keys(card_id):
+            admin.execute_command("TIERKV", "UNBLOCK", key)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--address", default="127.0.0.1:7000", help="HOST:PORT of a node")
+    parser.add_argument("--address", default="127.0.0.1:10000", help="HOST:PORT of the endpoint")
     parser.add_argument(
         "--erasure-wait", type=float, default=0, help="seconds to wait for the physical erasure"
     )
@@ -80,6 +94,7 @@ def main() -> None:
         tierkv.Client.from_url(f"redis://{arguments.address}") as client,
         tempfile.TemporaryDirectory() as directory,
     ):
+        unblock_card(arguments.address, 5)
         store = materialize_profiles(arguments.address, Path(directory), CARD_COUNT)
         # An earlier run leaves counters.
         client.execute_batch([("DEL", get_velocity_key(card_id)) for card_id in (4, 5, 6)])

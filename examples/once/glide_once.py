@@ -10,11 +10,11 @@ from tierkv import IndeterminateError, create_request_id
 
 RETRY_TIMEOUT_SECONDS = 30
 # GLIDE raises `RequestError` for its own failures too, so only these replies end the attempts.
-FINAL_REPLY = re.compile(r"\b(ResponseError|WRONGTYPE|CrossSlot|APPLIED|LOSTDELETES)\b")
+FINAL_REPLY = re.compile(r"\b(ResponseError|WRONGTYPE|CrossSlot|ERASED|LOSTDELETES)\b")
 # A denial depends on the user or the node, so it says nothing about an earlier attempt.
 DENIAL = re.compile(
     r"\b(NOPERM|PermissionDenied)\b"
-    r"|\bResponseError\W+(Protocol error|internal error|unknown command|a write of)"
+    r"|\bResponseError\W+(Protocol error|internal error|unknown command|a write of|the direct port)"
 )
 CONNECTION_LIMIT_REPLY = "max number of clients reached"
 

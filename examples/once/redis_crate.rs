@@ -9,10 +9,16 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const TRANSIENT_CODES: [&str; 5] = ["INDETERMINATE", "UNAVAILABLE", "OOM", "TRYAGAIN", "MOVED"];
 /// Any other refusal, such as NOAUTH or CORRUPT, says nothing about an earlier attempt.
-const FINAL_CODES: [&str; 5] = ["ERR", "WRONGTYPE", "CROSSSLOT", "APPLIED", "LOSTDELETES"];
+const FINAL_CODES: [&str; 5] = ["ERR", "WRONGTYPE", "CROSSSLOT", "ERASED", "LOSTDELETES"];
 /// Nor does an `ERR` with one of these prefixes, which depends on the node.
-const NODE_REFUSALS: [&str; 5] =
-    [CONNECTION_LIMIT, "Protocol error", "internal error", "unknown command", "a write of"];
+const NODE_REFUSALS: [&str; 6] = [
+    CONNECTION_LIMIT,
+    "Protocol error",
+    "internal error",
+    "unknown command",
+    "a write of",
+    "the direct port",
+];
 const CONNECTION_LIMIT: &str = "max number of clients reached";
 
 fn is_transient(error: &RedisError) -> bool {

@@ -3,7 +3,7 @@
 - ID: K10, test-damage-1, test-damage-2, t-clients-13
 - State: fixed
 - Found by: the project's own tests of client libraries
-- Test: `test_watched_transaction_does_not_restore_a_deleted_key` in `tests/clients/test_client_limits.py`; `crates/tierkv-server/tests/server/lost_watches.rs`
+- Test: `test_a_declared_name_keeps_a_key_deleted` and `test_an_undeclared_watch_is_refused_with_its_remedy` in `tests/clients/test_watches.py`; `crates/tierkv-server/tests/server/lost_watches.rs`
 
 ## Symptom
 

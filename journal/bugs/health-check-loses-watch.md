@@ -3,7 +3,7 @@
 - ID: t-clients-5, g-server-2, g-server-3
 - State: partly fixed
 - Found by: an independent model tester of the clients
-- Test: `test_health_check_keeps_the_watch`, whose crash is an expected failure, and the expected failures `test_health_check_keeps_the_watch_through_a_reset` and `test_health_check_keeps_the_watch_of_a_reopened_connection` in `tests/clients/test_redis_py_watches.py`
+- Test: `test_a_health_check_keeps_a_key_deleted` and `test_an_undeclared_client_keeps_a_key_deleted` in `tests/clients/test_watches.py`; `test_an_undeclared_watch_is_lost_with_the_only_node_that_knew_it` in `tests/clients/test_client_limits.py`, with the same result on one Valkey
 
 ## Symptom
 

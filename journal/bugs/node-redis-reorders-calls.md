@@ -3,7 +3,7 @@
 - ID: K10
 - State: no fix exists
 - Found by: the project's own tests of client libraries
-- Test: the expected failure `test_concurrent_calls_keep_their_order` in `tests/clients/test_client_limits.py`
+- Test: `test_the_node_redis_cluster_client_reorders_concurrent_calls` in `tests/clients/test_client_limits.py`, with the same result on one Valkey
 
 ## Symptom
 

@@ -3,7 +3,7 @@
 - ID: test-scan-4
 - State: partly fixed
 - Found by: an independent model tester of the fixes
-- Test: `redis_py_gets_no_redirect_of_a_watched_slot_until_its_next_watch` in `crates/tierkv-server/tests/server/libraries.rs`; `test_cluster_client_keeps_the_watch` in `tests/clients/test_redis_py_watches.py`, whose graceful stop is an expected failure
+- Test: `redis_py_gets_no_redirect_of_a_watched_slot_until_its_next_watch` in `crates/tierkv-server/tests/server/libraries.rs`; `test_an_undeclared_client_keeps_a_key_deleted` in `tests/clients/test_watches.py`
 
 ## Symptom
 

@@ -3,9 +3,6 @@ from collections.abc import Iterator
 import pytest
 
 from cluster import Cluster, run_cluster
-from tools.launcher import HOST
-
-pytest.register_assert_rewrite("restart")
 
 
 @pytest.fixture(scope="module")
@@ -22,4 +19,4 @@ def anyio_backend() -> str:
 
 @pytest.fixture
 def url(cluster: Cluster) -> str:
-    return f"redis://{HOST}:{cluster.proxy_ports[0]}"
+    return cluster.url

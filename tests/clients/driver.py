@@ -6,9 +6,13 @@ A driver takes the library's name and the nodes' ports as arguments. It answers 
 examples/once or the Python package, which also provides `batch` and `transaction`.
 
 All but the Rust driver also have `fetch`, which reads any slots at once; `scan`, whose one command is
-a pattern; and `background`, which does not wait for the reply. A name can have these suffixes:
-`/standalone` for a non-cluster client, `/replicas` to read from replicas, and `/default-timeout` (GLIDE).
-The JavaScript driver's `settle` sends like `fetch`, and returns whether each command succeeded.
+a pattern; and `background`, which does not wait for the reply. The JavaScript driver's `settle` sends
+like `fetch`, and returns whether each command succeeded; `["DELAY", milliseconds]` delays the rest.
+`watch` takes a read, and watches its key for the next `multi`, whose reply is null if it is aborted.
+
+A name can have these suffixes: `/standalone` for a non-cluster client, `/direct` for the direct port,
+`/declared` for the client name that declares WATCH, `/health-check` (redis-py), `/no-retry` (ioredis)
+and `/default-timeout` (GLIDE).
 """
 
 import json
@@ -44,7 +48,6 @@ _PARTIAL_PROGRAMS = {
     "go-redis": [str(GO_DRIVER)],
 }
 STANDALONE_LIBRARIES = [f"{name}/standalone" for name in LIBRARIES if _PROGRAMS[name] != _RUST]
-"""Non-cluster clients. They have the modes `command` and `pipeline`; GLIDE and ioredis also `multi`."""
 
 
 class ClientError(Exception):
@@ -68,7 +71,7 @@ class Driver:
 
 @contextmanager
 def start_driver(library: str, ports: Sequence[int]) -> Iterator[Driver]:
-    import_paths = [REPOSITORY / "examples/once"]
+    import_paths = [REPOSITORY / "examples/once", REPOSITORY / "clients/python/src"]
     name = library.partition("/")[0]
     if name == "redis-py-8":
         # Feast requires redis-py 7, so version 8 is installed outside the virtual environment.

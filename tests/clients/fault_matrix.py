@@ -3,7 +3,7 @@
     source scripts/test-environment
     TEST_BINARY=target/release/tierkv PYTHONPATH=. python tests/clients/fault_matrix.py endpoint
 
-It fails if the endpoint breaks a promise of docs/guide/clients.md. A partition needs `ip` and `unshare`.
+It fails if the port breaks a promise of docs/guide/clients.md. A partition needs `ip` and `unshare`.
 """
 
 import argparse
@@ -84,7 +84,7 @@ class FaultyCluster(Cluster):
 
     @contextmanager
     def restart_node(self, index: int) -> Iterator[None]:
-        self.stop_node(index, signal.SIGTERM, timeout=160)
+        self.stop_node(index, signal.SIGTERM)
         yield
         self.start_node(index)
 
@@ -136,19 +136,18 @@ def run_faults(cluster: FaultyCluster, options: argparse.Namespace) -> Results:
         for key in SCANNED_KEYS:
             pipeline.set(key, key)
         pipeline.execute()
-    is_endpoint = options.port == "endpoint"
-    suffix, ports = ("/standalone", cluster.proxy_ports) if is_endpoint else ("", cluster.ports)
+    suffix = "/standalone" if options.port == "endpoint" else ""
     checkers = {library: LibraryChecker(library + suffix) for library in options.libraries}
     steps = dict(item for checker in checkers.values() for item in checker.list_steps().items())
     results: Results = {}
-    with run_load(ports, steps) as load:
+    with run_load(cluster, steps) as load:
         load.wait_for_rounds(len(HASH_TAGS))
         for fault in options.faults:
             for library, checker in checkers.items():
                 results[fault, library] = checker.observations = Observations()
             with cluster.inject_fault(fault):
                 time.sleep(options.fault_seconds)
-                if is_endpoint and not fault.startswith("entry-"):
+                if not fault.startswith("entry-"):
                     load.wait_for_rounds(len(HASH_TAGS) + 1)
             load.wait_for_rounds(len(HASH_TAGS) + 1)
     for checker in checkers.values():
@@ -162,10 +161,10 @@ def run_faults(cluster: FaultyCluster, options: argparse.Namespace) -> Results:
 def list_violations(
     fault: str, observations: Observations, options: argparse.Namespace
 ) -> list[str]:
-    if options.port == "endpoint" and fault == "entry-restart":
+    if fault == "entry-restart":
         # The connection closes between two pipelines, so no client resends a write that ran.
         return list(observations.wrong_answers)
-    if options.port != "endpoint" or fault.startswith("entry-"):
+    if fault.startswith("entry-"):
         return sorted(set(observations.wrong_answers) - RESEND_EFFECTS)
     violations = list(observations.wrong_answers)
     for error in observations.read_errors + observations.write_errors:
@@ -196,12 +195,11 @@ def print_results(results: Results, is_verbose: bool) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("port", choices=["endpoint", "cluster"])
+    parser.add_argument("port", choices=["endpoint", "shard"])
     installed_libraries = LIBRARIES + ["go-redis"] * GO_DRIVER.exists()
     parser.add_argument("--libraries", nargs="+", default=installed_libraries)
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=FAULTS)
     parser.add_argument("--fault-seconds", type=float, default=8)
-    parser.add_argument("--replica-ports", action="store_true", help="sets replica_listen")
     parser.add_argument(
         "--max-read-pause", type=float, default=2, help="seconds; inf also allows UNAVAILABLE"
     )
@@ -216,8 +214,7 @@ def main() -> None:
     ):
         if options.is_unshared:
             cluster.separate_peer_addresses()
-        if options.replica_ports:
-            cluster.enable_replica_ports()
+        cluster.advertise_shard_port(cluster.shard_ports[ENTRY_INDEX])
         cluster.start_cluster()
         results = run_faults(cluster, options)
     violations = {

@@ -2,12 +2,12 @@
 
 import itertools
 import threading
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager
 
 from redis.crc import key_slot
 
-from cluster import NAMESPACE_COUNT
+from cluster import NAMESPACE_COUNT, Cluster
 from driver import Driver, start_driver
 from tools.launcher import wait_until
 
@@ -29,6 +29,10 @@ def select_key(prefix: str, round_number: int) -> tuple[str, int]:
     """Return a key in each namespace in turn, and how often it has been selected, from 1."""
     previous_count, index = divmod(round_number - 1, len(HASH_TAGS))
     return prefix + HASH_TAGS[index], previous_count + 1
+
+
+def create_owned_key(cluster: Cluster, prefix: str, owner_index: int) -> str:
+    return next(prefix + tag for tag in HASH_TAGS if cluster.find_owner_index(tag) == owner_index)
 
 
 class Workload(threading.Thread):
@@ -69,17 +73,17 @@ class Load:
     def check_workload(self, library: str, name: str) -> None:
         workload = self._workloads[library, name]
         if workload.failure:
-            raise workload.failure
+            raise AssertionError(f"{workload.name} failed") from workload.failure
         assert workload.round_count > 0
 
 
 @contextmanager
-def run_load(ports: Sequence[int], steps: Mapping[tuple[str, str], Step]) -> Iterator[Load]:
+def run_load(cluster: Cluster, steps: Mapping[tuple[str, str], Step]) -> Iterator[Load]:
     """Run each of `steps`, which are keyed by library and name, with a client of its own."""
     workloads = {}
     with ExitStack() as drivers:
         for (library, name), step in steps.items():
-            driver = drivers.enter_context(start_driver(library, ports))
+            driver = drivers.enter_context(start_driver(library, cluster.list_ports(library)))
             workloads[library, name] = Workload(driver, f"{library}:{name}", step)
             workloads[library, name].start()
         yield Load(workloads)

@@ -30,20 +30,19 @@ def measure_fetches(reader: Driver, writer: Driver) -> str:
 
 def main() -> None:
     with tempfile.TemporaryDirectory() as directory, Cluster(Path(directory), ()) as cluster:
-        cluster.enable_replica_ports()
         cluster.start_cluster()
-        with start_driver("redis-py-7", cluster.ports) as loader:
+        with start_driver("redis-py-7", [cluster.balancer_port]) as loader:
             loader.send("pipeline", *(["SET", key, key] for _, key in FETCH_COMMANDS))
         names = ["redis-py-8", "ioredis", "node-redis", "glide"] + ["go-redis"] * GO_DRIVER.exists()
         for name in names:
             # The others take a connection from a pool for each call.
             is_multiplexed = name in ("ioredis", "node-redis", "glide")
-            for suffix in ["/standalone", ""] + ["/replicas"] * is_multiplexed:
+            for suffix in ["/standalone", ""]:
                 library = name + suffix
-                ports = cluster.proxy_ports if suffix == "/standalone" else cluster.ports
+                ports = cluster.list_ports(library)
                 with start_driver(library, ports) as reader, start_driver(library, ports) as writer:
                     print(f"{library}, one client: {measure_fetches(reader, reader)}", flush=True)
-                    if is_multiplexed and suffix != "/replicas":
+                    if is_multiplexed:
                         print(f"{library}, two clients: {measure_fetches(reader, writer)}")
 
 

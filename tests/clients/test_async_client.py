@@ -12,9 +12,9 @@ import pytest
 import redis
 
 import tierkv
+from closing_proxy import ClosingProxy
 from cluster import Cluster
 from driver import REPOSITORY
-from reply_dropping_proxy import ReplyDroppingProxy
 from tierkv.pipeline_pool import PipelinePool
 from tools.launcher import HOST
 
@@ -22,11 +22,9 @@ pytestmark = pytest.mark.anyio
 
 
 async def test_a_batch_counts_once_after_a_lost_reply(cluster: Cluster) -> None:
-    is_armed = threading.Event()
-    with ReplyDroppingProxy(cluster.proxy_ports[0], is_armed) as proxy:
-        threading.Thread(target=proxy.serve_forever, args=[0.02], daemon=True).start()
-        is_armed.set()
-        url = f"redis://{HOST}:{proxy.server_address[1]}"
+    with ClosingProxy(cluster.proxy_ports[0]) as proxy:
+        proxy.drop_reply(b"INCRBY")
+        url = f"redis://{HOST}:{proxy.port}"
         async with tierkv.AsyncClient(url, max_pending_writes=300) as client:
             keys = [f"lost:{index}" for index in range(10)]
             for key in keys * 50:
@@ -35,8 +33,7 @@ async def test_a_batch_counts_once_after_a_lost_reply(cluster: Cluster) -> None:
                 await client.submit(("INCRBY", key, 1), ("EXPIRE", key, 600))
             await client.flush()
             assert await client.fetch([("GET", key) for key in keys], timeout=30) == [b"100"] * 10
-        proxy.shutdown()
-    assert not is_armed.is_set()
+    assert not proxy.has_pending_fault
 
 
 async def test_only_commuting_writes_of_a_key_share_a_batch(
@@ -77,7 +74,7 @@ async def test_an_outage_fails_dependent_writes_and_no_fetch(cluster: Cluster, u
             with pytest.raises(tierkv.IndeterminateError) as error:
                 await client.flush()
         has_failed.set()
-    assert increment.exception() is error.value
+    assert increment.exception() is error.value.__cause__
     assert isinstance(delete.exception(), tierkv.IndeterminateError)
     async with tierkv.AsyncClient(url) as client:
         assert await client.write(("INCR", "outage"), request_id=error.value.request_id) == 1
@@ -109,12 +106,13 @@ async def test_invalid_calls_are_reported(cluster: Cluster, url: str) -> None:
         with pytest.raises(ValueError, match="a name, a key"):
             await client.write("INCR", "text")
         await client.submit(("SET", "text", "text"), ("INCR", "text"))
-        with pytest.raises(redis.ResponseError, match="not an integer"):
+        with pytest.raises(tierkv.WriterFailedError) as error:
             await client.flush()
+        assert "not an integer" in str(error.value.__cause__)
     with pytest.raises(RuntimeError, match="closed"):
         await client.write(("DEL", "text"))
-    async with tierkv.AsyncClient(cluster.url) as client:
-        with pytest.raises(redis.ResponseError, match="cluster port"):
+    async with tierkv.AsyncClient(cluster.direct_url) as client:
+        with pytest.raises(redis.ResponseError, match="direct port"):
             await client.write(("DEL", "text"))
 
 

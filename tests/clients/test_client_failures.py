@@ -58,7 +58,8 @@ def test_a_batch_with_a_stale_slot_map_is_resent_as_a_pipeline(
         requests.append(b"".join(chunks))
         send_request(connection, chunks, **options)
 
-    with tierkv.Client.from_url(cluster.url, retry_timeout=0) as client:
+    with tierkv.Client.from_url(cluster.direct_url, retry_timeout=0) as client:
+        assert isinstance(client.redis, redis.RedisCluster)
         slot_map = client.redis.nodes_manager.slots_cache
         slot_map.update({slot: list(slot_map[0]) for slot in slot_map})
         monkeypatch.setattr(redis.Connection, "send_packed_command", record_request)
@@ -85,7 +86,8 @@ def test_a_write_leaves_an_isolated_node(
                 owner[1] = isolated.port
         return reply
 
-    with tierkv.Client.from_url(cluster.url) as client:
+    with tierkv.Client.from_url(cluster.direct_url) as client:
+        assert isinstance(client.redis, redis.RedisCluster)
         manager = client.redis.nodes_manager
         isolated = next(iter(manager.startup_nodes.values()))
         keys = (f"{method_name}{tag}" for tag in HASH_TAGS)
@@ -99,11 +101,12 @@ def test_a_write_leaves_an_isolated_node(
             assert client.execute_batch([("INCR", key)]) == [1]
 
 
-def test_a_write_is_repeated_while_no_node_is_reachable(tmp_path: Path) -> None:
+@pytest.mark.parametrize("url_attribute", ["url", "shard_url", "direct_url"])
+def test_a_write_is_repeated_while_no_node_is_reachable(tmp_path: Path, url_attribute: str) -> None:
     with (
         run_cluster(tmp_path) as cluster,
-        tierkv.Client.from_url(cluster.url) as client,
-        closing(glide_once.connect(HOST, cluster.ports[0])) as glide_client,
+        tierkv.Client.from_url(getattr(cluster, url_attribute)) as client,
+        closing(glide_once.connect(HOST, cluster.balancer_port)) as glide_client,
         ThreadPoolExecutor() as executor,
     ):
         for index in range(CLUSTER_SIZE):

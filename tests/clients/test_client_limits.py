@@ -1,141 +1,193 @@
-"""Wrong results that stock clients cause: lost watches, reordered calls and resent writes.
+"""The limits of libraries in docs/guide/clients.md, and their remedies.
 
-Each test has a control without the trigger. Only its last check may fail as expected.
+Each test expects the same wrong result from one Valkey and from tierkv.
 """
 
+import asyncio
 import signal
-import threading
-from contextlib import ExitStack, suppress
+import time
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from typing import Any
 
+import glide
 import pytest
 import redis
 import redis.asyncio
 
+from closing_proxy import ClosingProxy
 from cluster import Cluster
-from driver import ClientError, start_driver
-from reply_dropping_proxy import ReplyDroppingProxy
+from driver import start_driver
+from load import create_owned_key
 from test_failover import send_until_acknowledged
-from tools.launcher import HOST
+from tools.launcher import HOST, execute_command, is_listening, wait_until
+
+# A race in a library occurs within this many trials.
+MAX_TRIAL_COUNT = 2000
 
 
-class WrongResultError(AssertionError):
-    """Separates a known issue from a failure of the test's setup."""
+@dataclass
+class Server:
+    plain_proxy: ClosingProxy
+    cluster_proxy: ClosingProxy
+    client: "redis.Redis"
+    crash_entry_node: Callable[[], None]
+    create_entry_node_key: Callable[[str], str]
+
+    def get_proxy(self, library: str) -> ClosingProxy:
+        return self.plain_proxy if "/standalone" in library else self.cluster_proxy
 
 
-def check_result(actual: object, expected: object) -> None:
-    if actual != expected:
-        raise WrongResultError(f"got {actual!r}, expected {expected!r}")
+def start_valkey(resources: Cluster) -> Server:
+    port = resources.reserve_port()
+    proxy = resources.enter_context(ClosingProxy(port))
+    command = [
+        *("valkey-server", "--bind", HOST, "--port", port, "--dir", resources.directory),
+        *("--cluster-enabled", "yes", "--cluster-port", resources.reserve_port()),
+        *("--cluster-announce-ip", HOST, "--cluster-announce-port", proxy.port),
+    ]
+    processes = []
+
+    def start_process() -> None:
+        processes.append(resources.spawn("valkey", command))
+        wait_until(lambda: is_listening(port), "the start of Valkey")
+        execute_command(port, "CLUSTER", "ADDSLOTSRANGE", "0", "16383")
+        wait_until(lambda: b"state:ok" in execute_command(port, "CLUSTER", "INFO"), "its slots")
+
+    def crash_process() -> None:
+        processes[-1].kill()
+        processes[-1].wait()
+        start_process()
+
+    start_process()
+    return Server(proxy, proxy, redis.Redis(HOST, port), crash_process, lambda prefix: prefix)
 
 
-def mark_known_issue(name: str, *values: object, is_strict: bool = False) -> object:
-    reason = f"journal/bugs/{name}.md"
-    mark = pytest.mark.xfail(reason=reason, raises=WrongResultError, strict=is_strict)
-    return pytest.param(*values, marks=mark)
+def start_tierkv(cluster: Cluster) -> Server:
+    cluster_proxy = cluster.enter_context(ClosingProxy(cluster.shard_ports[0]))
+    cluster.advertise_shard_port(cluster_proxy.port)
+    cluster.start_cluster()
+    return Server(
+        cluster.enter_context(ClosingProxy(cluster.proxy_ports[0])),
+        cluster_proxy,
+        redis.Redis(HOST, cluster.proxy_ports[1]),
+        lambda: cluster.replace_process(0, signal.SIGKILL),
+        lambda prefix: create_owned_key(cluster, prefix, 0),
+    )
 
 
-@pytest.mark.parametrize("has_crash", [False, True])
-@pytest.mark.parametrize("library", ["glide", "ioredis", "glide/standalone", "ioredis/standalone"])
-def test_watched_transaction_does_not_restore_a_deleted_key(
-    cluster: Cluster, library: str, has_crash: bool
+@pytest.fixture(scope="module", params=[start_valkey, start_tierkv], ids=["valkey", "tierkv"])
+def server(
+    request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory
+) -> Iterator[Server]:
+    with Cluster(tmp_path_factory.mktemp("limits"), ()) as cluster:
+        yield request.param(cluster)
+
+
+@pytest.mark.parametrize("suffix", ["", "/standalone"])
+@pytest.mark.parametrize("name", ["redis-py-7", "redis-py-8", "ioredis"])
+def test_a_resent_increment_applies_twice(server: Server, name: str, suffix: str) -> None:
+    library = name + suffix
+    proxy, increment = server.get_proxy(library), ["INCRBY", f"counter:{library}", "5"]
+    with start_driver(library, [proxy.port]) as driver:
+        assert driver.send("command", increment) == 5
+        proxy.drop_reply(b"INCRBY")
+        assert driver.send("command", increment) == 15
+
+
+def test_the_node_redis_cluster_client_reorders_concurrent_calls(server: Server) -> None:
+    for library, mode, expected in [
+        ("node-redis", "fetch", "secret"),
+        ("node-redis", "multi", None),
+        ("node-redis/standalone", "fetch", None),
+    ]:
+        with start_driver(library, [server.get_proxy(library).port]) as driver:
+            driver.send("command", ["SET", "ordered", "secret"])
+            assert driver.send(mode, ["DEL", "ordered"], ["GET", "ordered"]) == [1, expected]
+
+
+@pytest.mark.parametrize(
+    ("library", "is_reordered"),
+    [("ioredis", True), ("ioredis/no-retry", False), ("ioredis/standalone", False)],
+)
+def test_the_ioredis_cluster_client_resends_a_call_after_a_later_one(
+    server: Server, library: str, is_reordered: bool
 ) -> None:
-    key, is_standalone = f"watched:{library}:{has_crash}", library.endswith("/standalone")
-    with start_driver(library, cluster.proxy_ports if is_standalone else cluster.ports) as driver:
-        send_until_acknowledged(driver, ["SET", key, "secret"])
-        assert driver.send("command", ["WATCH", key]) == "OK"
-        assert driver.send("command", ["GET", key]) == "secret"
-        with redis.RedisCluster(HOST, cluster.ports[0]) as client:
-            assert client.delete(key) == 1
-            owner = client.get_node_from_key(key)
-            assert owner
-        if has_crash:
-            node_index = 0 if is_standalone else cluster.ports.index(owner.port)
-            cluster.stop_node(node_index, signal.SIGKILL)
-            cluster.start_node(node_index)
-            cluster.wait_until_converged()
-            send_until_acknowledged(driver, ["GET", f"{{{key}}}other"])
-        with suppress(ClientError):
-            driver.send("multi", ["SET", key, "secret"])
-        check_result(driver.send("command", ["GET", key]), None)
-        assert driver.send("multi", ["SET", key, "new"]) == ["OK"]
+    proxy = server.get_proxy(library)
+    keys = [f"{{reconnect}}{library}:{index}" for index in range(20)]
+    deleted_keys = []
+    with start_driver(library, [proxy.port]) as driver:
+        for index, key in enumerate(keys):
+            send_until_acknowledged(driver, ["GET", key])
+            proxy.drop_request(b"SET")
+            delay = ["DELAY", str(10 * index)]
+            # Without retries, a DEL that is sent before the close gets an error.
+            if driver.send("settle", ["SET", key, "secret"], delay, ["DEL", key])[-1]:
+                deleted_keys.append(key)
+            assert not proxy.has_pending_fault
+    assert bool(server.client.exists(*deleted_keys)) == is_reordered
+
+
+@pytest.mark.anyio
+@pytest.mark.parametrize("library", ["glide", "glide/standalone"])
+async def test_the_asyncio_client_of_glide_reorders_concurrent_calls(
+    server: Server, library: str
+) -> None:
+    class_name = "GlideClient" if "/standalone" in library else "GlideClusterClient"
+    addresses = [glide.NodeAddress(HOST, server.get_proxy(library).port)]
+    configuration = getattr(glide, f"{class_name}Configuration")(addresses, request_timeout=5000)
+    client = await getattr(glide, class_name).create(configuration)
+    keys = [f"{{concurrent}}{index}" for index in range(100)]
+    commands = [command for key in keys for command in (["SET", key, "secret"], ["DEL", key])]
+    for _ in range(MAX_TRIAL_COUNT):
+        await asyncio.gather(*map(client.custom_command, commands))
+        if server.client.exists(*keys):
+            break
+    assert server.client.exists(*keys)
+    batch: Any = glide.Batch(False) if "/standalone" in library else glide.ClusterBatch(False)
+    for command in commands:
+        batch.custom_command(command)
+    for _ in range(50):
+        assert await client.exec(batch, raise_on_error=True) == ["OK", 1] * len(keys)
+    await client.close()
+
+
+@pytest.mark.anyio
+@pytest.mark.parametrize("is_cluster", [True, False])
+async def test_the_asyncio_cluster_client_of_redis_py_7_repeats_an_answered_write(
+    server: Server, is_cluster: bool
+) -> None:
+    proxy = server.cluster_proxy if is_cluster else server.plain_proxy
+    client_class: Any = redis.asyncio.RedisCluster if is_cluster else redis.asyncio.Redis
+    async with client_class(host=HOST, port=proxy.port, socket_timeout=5) as client:
+        await client.hset("repeated", "number", "old")
+        proxy.drop_reply(b"TYPE", b"+none")
+        pipeline = client.pipeline(transaction=False)
+        await (
+            pipeline.hset("repeated", "number", "new").delete("repeated").type("repeated").execute()
+        )
+    assert not proxy.has_pending_fault
+    assert server.client.exists("repeated") == is_cluster
 
 
 @pytest.mark.parametrize(
     "library",
-    ["node-redis/standalone", mark_known_issue("node-redis-reorders-calls", "node-redis")],
+    [
+        "redis-py-7/standalone/health-check",
+        "redis-py-8/standalone/health-check",
+        "node-redis",
+        "redis-crate-async",
+    ],
 )
-def test_concurrent_calls_keep_their_order(cluster: Cluster, library: str) -> None:
-    key, is_standalone = f"ordered:{library}", library.endswith("/standalone")
-    with start_driver(library, cluster.proxy_ports if is_standalone else cluster.ports) as driver:
-        send_until_acknowledged(driver, ["SET", key, "secret"])
-        check_result(driver.send("fetch", ["DEL", key], ["GET", key]), [1, None])
-
-
-@pytest.mark.parametrize("has_crash", [False, mark_known_issue("ioredis-reorders-calls", True)])
-def test_concurrent_ioredis_calls_keep_their_order(cluster: Cluster, has_crash: bool) -> None:
-    keys = [f"{{retried:{has_crash}}}{index}" for index in range(200)]
-    commands = [command for key in keys for command in (["SET", key, "secret"], ["DEL", key])]
-    with redis.RedisCluster(HOST, cluster.ports[0]) as client:
-        owner = client.get_node_from_key(keys[0])
-        assert owner
-    owner_index = cluster.ports.index(owner.port)
-    with start_driver("ioredis", cluster.ports) as driver:
-        send_until_acknowledged(driver, ["DEL", keys[0]])
-        crash = threading.Timer(0.1, cluster.stop_node, [owner_index, signal.SIGKILL])
-        if has_crash:
-            cluster.nodes[owner_index].send_signal(signal.SIGSTOP)
-            crash.start()
-        results = driver.send("settle", *commands)
-        if has_crash:
-            crash.join()
-            cluster.start_node(owner_index)
-            cluster.wait_until_converged()
-        pairs = zip(keys, results[::2], results[1::2], strict=True)
-        deleted_keys = [key for key, is_set, is_deleted in pairs if is_set and is_deleted]
-        assert has_crash or deleted_keys == keys
-        send_until_acknowledged(driver, ["GET", keys[0]])
-        values = driver.send("fetch", *(["GET", key] for key in deleted_keys))
-        check_result(values.count("secret"), 0)
-
-
-@pytest.mark.parametrize("is_reply_lost", [False, mark_known_issue("clients-resend-writes", True)])
-@pytest.mark.parametrize("library", ["redis-py-7", "redis-py-8", "ioredis"])
-def test_increment_applies_once(cluster: Cluster, library: str, is_reply_lost: bool) -> None:
-    key, is_armed = f"counter:{library}:{is_reply_lost}", threading.Event()
-    with ExitStack() as resources:
-        proxy = resources.enter_context(ReplyDroppingProxy(cluster.proxy_ports[0], is_armed))
-        threading.Thread(target=proxy.serve_forever, args=[0.02], daemon=True).start()
-        resources.callback(proxy.shutdown)
-        ports = [proxy.server_address[1]]
-        driver = resources.enter_context(start_driver(f"{library}/standalone", ports))
-        send_until_acknowledged(driver, ["SET", key, "0"])
-        if is_reply_lost:
-            is_armed.set()
-        check_result(driver.send("command", ["INCRBY", key, "5"]), 5)
-
-
-@pytest.mark.anyio
-@pytest.mark.parametrize(
-    "has_stop", [False, mark_known_issue("asyncio-cluster-repeats-writes", True)]
-)
-async def test_asyncio_pipeline_repeats_no_answered_write(cluster: Cluster, has_stop: bool) -> None:
-    async with redis.asyncio.RedisCluster(HOST, cluster.ports[0], socket_timeout=5) as client:
-        keys_by_port = {}
-        for key in (f"repeated:{has_stop}:{index}" for index in range(100)):
-            owner = client.get_node_from_key(key)
-            assert owner
-            keys_by_port[owner.port] = key
-        key, other_key = (keys_by_port[port] for port in cluster.ports[:2])
-        await client.execute_command("HSET", key, "number", "old")
-        if has_stop:
-            cluster.stop_node(1, signal.SIGTERM)
-        pipeline = client.pipeline()
-        for command in [("HSET", key, "number", "new"), ("DEL", key), ("GET", other_key)]:
-            pipeline.execute_command(*command)
-        try:
-            await pipeline.execute()
-            key_count = await client.execute_command("EXISTS", key)
-        finally:
-            if has_stop:
-                cluster.start_node(1)
-                cluster.wait_until_converged()
-        check_result(key_count, 0)
+def test_an_undeclared_watch_is_lost_with_the_only_node_that_knew_it(
+    server: Server, library: str
+) -> None:
+    key = server.create_entry_node_key(f"watched:{library}")
+    server.client.set(key, "secret")
+    with start_driver(library, [server.get_proxy(library).port]) as driver:
+        assert driver.send("watch", ["GET", key]) == "secret"
+        assert server.client.delete(key) == 1
+        server.crash_entry_node()
+        time.sleep(1)
+        send_until_acknowledged(driver, ["GET", key])
+        assert driver.send("multi", ["SET", key, "secret"]) == ["OK"]

@@ -52,19 +52,28 @@ def increment_in_transaction(driver: Driver, prefix: str, round_number: int) -> 
     assert driver.send("transaction", ["INCR", key], ["INCR", key]) == [2 * count - 1, 2 * count]
 
 
+PACKAGE_LIBRARIES = ["redis-py-7", "redis-py-8"]
 STEPS: dict[tuple[str, str], Step] = {
     **{(library, "stock"): write_and_read for library in LIBRARIES},
     **{(library, "once"): increment_once for library in LIBRARIES if library != "redis-crate-sync"},
-    **{(f"redis-py-{version}", "batch"): increment_in_batch for version in (7, 8)},
-    **{(f"redis-py-{version}", "transaction"): increment_in_transaction for version in (7, 8)},
+    **{(library, "batch"): increment_in_batch for library in PACKAGE_LIBRARIES},
+    **{(library, "transaction"): increment_in_transaction for library in PACKAGE_LIBRARIES},
 }
 
 
+@pytest.fixture(scope="module", params=["", "/direct"], ids=["shard", "direct"])
+def suffix(request: pytest.FixtureRequest) -> str:
+    return str(request.param)
+
+
 @pytest.fixture(scope="module")
-def load(tmp_path_factory: pytest.TempPathFactory) -> Load:
+def load(tmp_path_factory: pytest.TempPathFactory, suffix: str) -> Load:
+    steps = {(library + suffix, name): step for (library, name), step in STEPS.items()}
+    # No step has two unanswered commands of one key.
+    flags = ["--direct-writes"] if suffix else []
     with (
-        run_cluster(tmp_path_factory.mktemp("failover")) as cluster,
-        run_load(cluster.ports, STEPS) as load,
+        run_cluster(tmp_path_factory.mktemp("failover"), flags=flags) as cluster,
+        run_load(cluster, steps) as load,
     ):
         load.wait_for_rounds(TAG_COUNT)
         for index in range(CLUSTER_SIZE):
@@ -78,5 +87,7 @@ def load(tmp_path_factory: pytest.TempPathFactory) -> Load:
 
 
 @pytest.mark.parametrize(("library", "workload"), STEPS)
-def test_replies_are_exact_through_kills(load: Load, library: str, workload: str) -> None:
-    load.check_workload(library, workload)
+def test_replies_are_exact_through_kills(
+    load: Load, suffix: str, library: str, workload: str
+) -> None:
+    load.check_workload(library + suffix, workload)

@@ -17,13 +17,14 @@ card 5, payment 3: approve ['abroad']
 card 5, payment 4: decline ['abroad', 'high velocity']
 card 6, payment 1: decline ['large amount', 'abroad']
 card 5 is deleted; erasure is complete
-card 5, payment 1: approve ['no profile']
+card 5 is erased, so its payment is not recorded
 """
 
 
 def test_example_scores_and_erases(tmp_path: Path) -> None:
     with run_cluster(tmp_path, flags=["--erasure-deadline=20s", "--gc-grace=1s"]) as cluster:
-        arguments = [f"--address={HOST}:{cluster.ports[0]}", "--erasure-wait=120"]
+        arguments = [f"--address={HOST}:{cluster.proxy_ports[0]}", "--erasure-wait=120"]
         command = [sys.executable, str(REPOSITORY / "examples/fraud-scoring/main.py"), *arguments]
-        output = subprocess.check_output(command, text=True)
-    assert output[output.index("card 4") :] == EXPECTED_OUTPUT
+        for _ in range(2):
+            output = subprocess.check_output(command, text=True)
+            assert output[output.index("card 4") :] == EXPECTED_OUTPUT

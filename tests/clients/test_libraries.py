@@ -16,7 +16,7 @@ def library(request: pytest.FixtureRequest) -> str:
 
 @pytest.fixture(scope="module")
 def driver(cluster: Cluster, library: str) -> Iterator[Driver]:
-    with start_driver(library, cluster.ports) as driver:
+    with start_driver(library, cluster.list_ports(library)) as driver:
         yield driver
 
 

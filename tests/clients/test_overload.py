@@ -16,6 +16,8 @@ from tools.launcher import HOST, is_listening
 pytestmark = pytest.mark.anyio
 
 SUCCESS = b"+OK"
+# The load reaches each owner without forwarding, as that of a bulk import does.
+FLAGS = ["--threads=1", "--direct-writes"]
 
 
 class FailedWritesError(AssertionError):
@@ -82,7 +84,7 @@ async def relay_connections(listener: socket.socket, port: int, accepts_per_seco
 
 async def test_writes_recover_on_a_store_that_accepts_connections_slowly(tmp_path: Path) -> None:
     with (
-        Cluster(tmp_path, ["--threads=1"]) as cluster,
+        Cluster(tmp_path, FLAGS) as cluster,
         socket.create_server((HOST, 0), backlog=512) as listener,
     ):
         cluster.start_stand_in()
@@ -116,7 +118,7 @@ async def test_writes_recover_on_a_store_that_accepts_connections_slowly(tmp_pat
 )
 async def test_backfill_is_slowed_on_a_node_that_lacks_cpu_time(tmp_path: Path) -> None:
     """Pauses leave the node 3% of the time. Busy processes would also slow the other tests."""
-    with Cluster(tmp_path, ["--threads=1"], node_count=1) as cluster:
+    with Cluster(tmp_path, FLAGS, node_count=1) as cluster:
         cluster.start_stand_in()
         cluster.initialize_store(3)
         cluster.start_node(0)

@@ -1,12 +1,12 @@
 """The `tierkv` package. test_failover.py runs it through kills."""
 
+import asyncio
 import multiprocessing
 import pickle
 import threading
 import time
 import uuid
-from collections.abc import Callable, Iterator
-from contextlib import ExitStack
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
@@ -15,45 +15,30 @@ import redis
 import tierkv
 from cluster import Cluster, run_cluster
 from load import HASH_TAGS
-from reply_dropping_proxy import ReplyDroppingProxy
-from tools.launcher import HOST, wait_until
+from tools.launcher import wait_until
+
+
+@pytest.fixture(scope="module", params=["url", "shard_url", "direct_url"])
+def url_attribute(request: pytest.FixtureRequest) -> str:
+    return str(request.param)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory, url_attribute: str) -> Iterator[Cluster]:
+    """Each port gets its own cluster, because the tests use the same keys on all."""
+    with run_cluster(tmp_path_factory.mktemp(url_attribute)) as cluster:
+        yield cluster
 
 
 @pytest.fixture
-def client(cluster: Cluster) -> Iterator[tierkv.Client]:
-    with tierkv.Client.from_url(cluster.url) as client:
+def url(cluster: Cluster, url_attribute: str) -> str:
+    return str(getattr(cluster, url_attribute))
+
+
+@pytest.fixture
+def client(url: str) -> Iterator[tierkv.Client]:
+    with tierkv.Client.from_url(url) as client:
         yield client
-
-
-@pytest.mark.parametrize(
-    ("name", "increment", "expected"),
-    [
-        ("stock", lambda client, key: client.redis.incrby(key, 5), 10),
-        ("once", lambda client, key: client.incrby(key, 5), 5),
-        ("batch", lambda client, key: client.execute_batch([("INCRBY", key, 5)])[0], 5),
-        ("multi", lambda client, key: client.execute_transaction([("INCRBY", key, 5)])[0], 5),
-    ],
-)
-def test_only_the_stock_client_counts_twice_after_a_lost_reply(
-    cluster: Cluster, name: str, increment: Callable[[tierkv.Client, str], int], expected: int
-) -> None:
-    is_armed = threading.Event()
-    with ExitStack() as resources:
-        proxy_ports = {}
-        for port in cluster.ports:
-            proxy = resources.enter_context(ReplyDroppingProxy(port, is_armed))
-            threading.Thread(target=proxy.serve_forever, args=[0.02], daemon=True).start()
-            resources.callback(proxy.shutdown)
-            proxy_ports[port] = proxy.server_address[1]
-        client = resources.enter_context(
-            tierkv.Client.from_url(
-                cluster.url, address_remap=lambda address: (HOST, proxy_ports[address[1]])
-            )
-        )
-        is_armed.set()
-        assert increment(client, f"lost-reply:{name}") == expected
-        assert not is_armed.is_set()
-        assert client.redis.get(f"lost-reply:{name}") == str(expected).encode()
 
 
 def test_request_ids_hold_the_current_time() -> None:
@@ -73,9 +58,9 @@ def test_forked_processes_do_not_share_random_bits() -> None:
 
 
 @pytest.mark.parametrize("protocol", [2, 3])
-def test_typed_methods(cluster: Cluster, protocol: int) -> None:
+def test_typed_methods(url: str, protocol: int) -> None:
     key = f"typed:{protocol}"
-    with tierkv.Client.from_url(cluster.url, protocol=protocol, decode_responses=True) as client:
+    with tierkv.Client.from_url(url, protocol=protocol, decode_responses=True) as client:
         assert client.hset(key, {"country": "NZ", "count": 1}) == 2
         assert client.hincrby(key, "count", 2) == 3
         assert [client.delete(key), client.delete(key)] == [True, False]
@@ -137,10 +122,18 @@ def test_invalid_calls_fail_without_a_write(client: tierkv.Client) -> None:
     assert client.redis.get("reused") == b"1"
 
 
-def test_an_expired_request_id_has_an_unknown_outcome(client: tierkv.Client) -> None:
-    with pytest.raises(tierkv.IndeterminateError) as error:
-        client.incrby("expired", request_id="017f22e2-79b0-7cc3-98c4-dc0c0c07398f")
+@pytest.mark.anyio
+async def test_an_expired_request_id_has_an_unknown_outcome(
+    cluster: Cluster, client: tierkv.Client
+) -> None:
+    request_id = "017f22e2-79b0-7cc3-98c4-dc0c0c07398f"
+    with pytest.raises(tierkv.ExpiredRequestIdError) as error:
+        client.incrby("expired", request_id=request_id)
     assert "EXPIREDID" in str(error.value.__cause__)
+    with pytest.raises(tierkv.WriterFailedError):
+        async with tierkv.AsyncClient(cluster.url) as async_client:
+            writer = async_client.create_writer(skip_used_ids=True)
+            await writer.submit(("INCR", "expired"), request_id=request_id)
     assert client.redis.get("expired") is None
 
 
@@ -171,9 +164,19 @@ def test_erasure_removes_the_reply_and_keeps_the_request_id(tmp_path: Path) -> N
         def is_reply_erased() -> bool:
             try:
                 assert client.incrby("card", request_id="payment-3") == 1
-            except tierkv.AlreadyAppliedError:
+            except tierkv.UsedRequestIdError:
                 return True
             return False
 
         wait_until(is_reply_erased, "the erasure of the reply")
+
+        async def replay_payment(skip_used_ids: bool) -> None:
+            async with tierkv.AsyncClient(cluster.url) as async_client:
+                writer = async_client.create_writer(skip_used_ids=skip_used_ids)
+                await writer.submit(("INCRBY", "card", 1), request_id="payment-3")
+
+        with pytest.raises(tierkv.WriterFailedError) as error:
+            asyncio.run(replay_payment(skip_used_ids=False))
+        assert isinstance(error.value.__cause__, tierkv.UsedRequestIdError)
+        asyncio.run(replay_payment(skip_used_ids=True))
         assert client.redis.get("card") == b"1"

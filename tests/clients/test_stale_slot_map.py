@@ -1,10 +1,9 @@
-"""Stock clients whose slot maps are out of date, after a crash and after the node's return."""
+"""Cluster clients that loaded their slot maps before a crash, or before the node's return."""
 
 import itertools
 import signal
 from pathlib import Path
 
-import pytest
 import redis
 
 from cluster import run_cluster
@@ -28,7 +27,7 @@ def test_successful_pipelines_keep_their_order_through_a_crash(tmp_path: Path) -
     names = itertools.product(("glide", "ioredis"), "abc")
     steps: dict[tuple[str, str], Step] = dict.fromkeys(names, set_and_delete)
     with run_cluster(tmp_path) as cluster:
-        with run_load(cluster.ports, steps) as load:
+        with run_load(cluster, steps) as load:
             load.wait_for_rounds(10)
             cluster.stop_node(2, signal.SIGKILL)
             count_before_crash = len(deleted_keys)
@@ -37,7 +36,7 @@ def test_successful_pipelines_keep_their_order_through_a_crash(tmp_path: Path) -
             load.check_workload(library, name)
             prefix = f"{library}:{name}"
             assert any(key.startswith(prefix) for key in deleted_keys[count_before_crash:])
-        with redis.RedisCluster(HOST, cluster.ports[0]) as client:
+        with redis.RedisCluster(HOST, cluster.balancer_port) as client:
             assert [key for key in deleted_keys if client.exists(key)] == []
 
 
@@ -45,13 +44,14 @@ def test_redis_py_covers_a_node_that_its_slot_map_lacks(tmp_path: Path) -> None:
     with run_cluster(tmp_path, flags=["--allow-flush"]) as cluster:
         cluster.stop_node(2, signal.SIGKILL)
         cluster.wait_until_converged()
-        scanner, counter, flusher = (redis.RedisCluster(HOST, cluster.ports[0]) for _ in range(3))
+        scanner, counter, flusher = (
+            redis.RedisCluster(HOST, cluster.balancer_port) for _ in range(3)
+        )
         scanner.mset_nonatomic(dict.fromkeys(KEYS, 1))
         cluster.start_node(2)
         cluster.wait_until_converged()
 
-        assert sorted(set(scanner.scan_iter())) == KEYS
-        with pytest.raises(redis.ResponseError, match="UNAVAILABLE slots may have moved"):
-            counter.dbsize(target_nodes=counter.PRIMARIES)
+        assert sorted(scanner.scan_iter()) == KEYS
+        assert counter.dbsize(target_nodes=counter.PRIMARIES) == len(KEYS)
         assert flusher.flushall()
         assert list(scanner.scan_iter()) == []

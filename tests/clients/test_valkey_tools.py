@@ -5,7 +5,7 @@ import subprocess
 
 import redis
 
-from cluster import CLUSTER_SIZE, Cluster
+from cluster import Cluster
 from load import HASH_TAGS
 from tools.launcher import HOST
 
@@ -21,24 +21,28 @@ def run_tool(program: str, port: int, *arguments: str, commands: str = "") -> st
     return result.stdout
 
 
-def test_cli_follows_redirections_in_both_protocols(cluster: Cluster) -> None:
-    commands = "".join(f"SET cli{tag} value{tag}\nGET cli{tag}\n" for tag in HASH_TAGS)
+def test_cli_writes_and_follows_redirections_in_both_protocols(cluster: Cluster) -> None:
     for protocol in ["-2", "-3"]:
-        output = run_tool("valkey-cli", cluster.ports[0], "-c", protocol, commands=commands)
-        replies = [line for line in output.splitlines() if not line.startswith("-> Redirected")]
-        assert replies == [reply for tag in HASH_TAGS for reply in ["OK", f"value{tag}"]]
+        writes = "".join(f"SET cli{tag} value{protocol}{tag}\n" for tag in HASH_TAGS)
+        output = run_tool("valkey-cli", cluster.balancer_port, "-c", protocol, commands=writes)
+        assert output.splitlines() == ["OK"] * len(HASH_TAGS)
+        reads = "".join(f"GET cli{tag}\n" for tag in HASH_TAGS)
+        for port in (cluster.balancer_port, cluster.ports[0]):
+            output = run_tool("valkey-cli", port, "-c", protocol, commands=reads)
+            replies = [line for line in output.splitlines() if not line.startswith("-> Redirected")]
+            assert replies == [f"value{protocol}{tag}" for tag in HASH_TAGS]
 
 
 def test_cli_checks_the_cluster(cluster: Cluster) -> None:
-    port = cluster.ports[0]
+    port = cluster.balancer_port
     output = run_tool("valkey-cli", port, "--cluster", "check", f"{HOST}:{port}")
     assert "[OK] All nodes agree about slots configuration." in output
     assert "[OK] All 16384 slots covered." in output
-    assert f"keys in {CLUSTER_SIZE} primaries" in output
+    assert "keys in 1 primaries" in output
 
 
 def test_cli_finds_big_keys(cluster: Cluster) -> None:
-    with redis.RedisCluster(HOST, cluster.ports[0]) as client:
+    with redis.RedisCluster(HOST, cluster.balancer_port) as client:
         client.set("{big}string", "x" * 100_000)
         client.hset("{big}hash", mapping={str(index): index for index in range(700)})
         port = client.get_node_from_key("{big}").port
@@ -50,10 +54,10 @@ def test_cli_finds_big_keys(cluster: Cluster) -> None:
 def test_benchmark_runs_in_cluster_mode(cluster: Cluster) -> None:
     request_count, tests = 6000, ["SET", "GET", "INCR", "HSET"]
     arguments = ["--cluster", "--csv", "-c", "12", "-P", "50", "-n", str(request_count)]
-    output = run_tool("valkey-benchmark", cluster.ports[0], *arguments, "-t", ",".join(tests))
+    output = run_tool("valkey-benchmark", cluster.balancer_port, *arguments, "-t", ",".join(tests))
     rows = csv.DictReader(line for line in output.splitlines() if line.startswith('"'))
     assert [row["test"] for row in rows] == tests
-    with redis.RedisCluster(HOST, cluster.ports[0]) as client:
+    with redis.RedisCluster(HOST, cluster.balancer_port) as client:
         total = sum(map(int, client.mget_nonatomic(list(client.scan_iter("counter:*")))))
     # The benchmark stops at request_count replies, with up to one pipeline per client in flight.
     assert request_count <= total <= request_count + 12 * 50

@@ -18,23 +18,41 @@ GLIDE_TIMEOUT_MS = 5000
 
 
 def create_redis_py_modes(client: Any) -> Modes:
-    def send_pipeline(commands: list[list[Any]]) -> object:
-        with client.pipeline(transaction=False) as pipeline:
+    watching_pipelines: list[Any] = []
+
+    def send_pipeline(pipeline: Any, commands: list[list[Any]]) -> object:
+        with pipeline:
             for command in commands:
                 pipeline.execute_command(*command)
             return pipeline.execute()
 
+    def watch_key(commands: list[list[Any]]) -> object:
+        watching_pipelines.append(pipeline := client.pipeline(transaction=True))
+        pipeline.watch(commands[0][1])
+        return pipeline.execute_command(*commands[0])
+
+    def send_transaction(commands: list[list[Any]]) -> object:
+        pipeline = (
+            watching_pipelines.pop() if watching_pipelines else client.pipeline(transaction=True)
+        )
+        pipeline.multi()
+        return send_pipeline(pipeline, commands)
+
     return {
+        "watch": watch_key,
+        "multi": send_transaction,
         "command": lambda commands: client.execute_command(*commands[0]),
-        "pipeline": send_pipeline,
+        "pipeline": lambda commands: send_pipeline(client.pipeline(transaction=False), commands),
         "scan": lambda commands: list(client.scan_iter(commands[0][0])),
     }
 
 
-def connect_redis_py(port: int, is_standalone: bool) -> Modes:
-    if is_standalone:
-        return create_redis_py_modes(redis.Redis("127.0.0.1", port))
-    modes = create_redis_py_modes(redis.RedisCluster("127.0.0.1", port))
+def connect_redis_py(port: int, options: list[str], client_name: str | None) -> Modes:
+    client_class = redis.Redis if "standalone" in options else redis.RedisCluster
+    interval_s = int("health-check" in options)
+    modes = create_redis_py_modes(
+        client_class("127.0.0.1", port, client_name=client_name, health_check_interval=interval_s)
+    )
     wrapper = tierkv.Client.from_url(f"redis://127.0.0.1:{port}")
     return {
         **modes,
@@ -44,9 +62,11 @@ def connect_redis_py(port: int, is_standalone: bool) -> Modes:
     }
 
 
-def connect_standalone_glide(port: int, timeout_ms: int | None) -> Modes:
+def connect_standalone_glide(port: int, timeout_ms: int | None, client_name: str | None) -> Modes:
     configuration = glide_sync.GlideClientConfiguration(
-        [glide_sync.NodeAddress("127.0.0.1", port)], request_timeout=timeout_ms
+        [glide_sync.NodeAddress("127.0.0.1", port)],
+        request_timeout=timeout_ms,
+        client_name=client_name,
     )
     client = glide_sync.GlideClient.create(configuration)
 
@@ -70,11 +90,11 @@ def connect_standalone_glide(port: int, timeout_ms: int | None) -> Modes:
     }
 
 
-def connect_glide(port: int, timeout_ms: int | None, uses_replicas: bool) -> Modes:
+def connect_glide(port: int, timeout_ms: int | None, client_name: str | None) -> Modes:
     configuration = glide_sync.GlideClusterClientConfiguration(
         [glide_sync.NodeAddress("127.0.0.1", port)],
         request_timeout=timeout_ms,
-        read_from=glide_sync.ReadFrom["PREFER_REPLICA" if uses_replicas else "PRIMARY"],
+        client_name=client_name,
     )
     client = glide_sync.GlideClusterClient.create(configuration)
     once_client = glide_once.connect("127.0.0.1", port)
@@ -123,22 +143,29 @@ def serve_requests(modes: Modes) -> None:
 
 def main() -> None:
     (library, *options), port = sys.argv[1].split("/"), int(sys.argv[2])
+    client_name = "tierkv-watch-driver" if "declared" in options else None
     if library == "glide":
         # GLIDE logs to standard output, which carries the responses.
         glide_sync.Logger.set_logger_config(glide_sync.LogLevel.OFF)
         timeout_ms = None if "default-timeout" in options else GLIDE_TIMEOUT_MS
         if "standalone" in options:
-            modes = connect_standalone_glide(port, timeout_ms)
+            modes = connect_standalone_glide(port, timeout_ms, client_name)
         else:
-            modes = connect_glide(port, timeout_ms, "replicas" in options)
+            modes = connect_glide(port, timeout_ms, client_name)
     else:
         assert library == f"redis-py-{redis.VERSION[0]}", f"imported redis-py {redis.__version__}"
-        modes = connect_redis_py(port, "standalone" in options)
+        modes = connect_redis_py(port, options, client_name)
 
     def start_command(commands: list[list[Any]]) -> None:
         threading.Thread(target=modes["command"], args=[commands]).start()
 
-    serve_requests({**modes, "fetch": modes["pipeline"], "background": start_command})
+    def watch_key(commands: list[list[Any]]) -> object:
+        modes["command"]([["WATCH", commands[0][1]]])
+        return modes["command"](commands)
+
+    serve_requests(
+        {"watch": watch_key, **modes, "fetch": modes["pipeline"], "background": start_command}
+    )
 
 
 if __name__ == "__main__":

@@ -17,8 +17,7 @@ func connect(library, address string) redis.UniversalClient {
 	if strings.HasSuffix(library, "/standalone") {
 		return redis.NewClient(&redis.Options{Addr: address})
 	}
-	usesReplicas := strings.HasSuffix(library, "/replicas")
-	return redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{address}, ReadOnly: usesReplicas})
+	return redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{address}})
 }
 
 func getReply(command *redis.Cmd) (any, error) {

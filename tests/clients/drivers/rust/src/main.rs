@@ -30,31 +30,42 @@ fn main() -> Result<()> {
     };
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
-    let client = ClusterClient::new(ports.iter().map(|port| format!("redis://127.0.0.1:{port}")))?;
+    let (library, option) = library.split_once('/').unwrap_or((library, ""));
+    // The crate sets no client name, so a user with `require_watch` declares WATCH.
+    let credentials = if option == "declared" { "watcher:test-password@" } else { "" };
+    let urls = ports.iter().map(|port| format!("redis://{credentials}127.0.0.1:{port}"));
+    let client = ClusterClient::new(urls)?;
     let mut async_connection = runtime.block_on(client.get_async_connection())?;
     let mut sync_connection = client.get_connection()?;
 
     let mut execute = |mode: &str, commands: &[Vec<String>]| -> Result<serde_json::Value> {
         let first = create_command(&commands[0]);
         let all = commands.iter().map(|arguments| create_command(arguments));
-        convert_reply(match (library.as_str(), mode) {
-            ("redis-crate-sync", "command") => {
-                first.query(&mut sync_connection).or_else(|error| {
-                    // This connection never reloads the slots while a node is down; a new one does.
-                    if error.is_io_error() {
-                        sync_connection = client.get_connection()?;
-                    }
-                    Err(error)
-                })?
-            }
-            ("redis-crate-sync", "pipeline") => {
-                let mut pipeline = cluster_pipe();
-                all.for_each(|command| _ = pipeline.add_command(command));
-                pipeline.query(&mut sync_connection)?
+        convert_reply(match (library, mode) {
+            ("redis-crate-sync", "command" | "pipeline") => {
+                let result = if mode == "command" {
+                    first.query(&mut sync_connection)
+                } else {
+                    let mut pipeline = cluster_pipe();
+                    all.for_each(|command| _ = pipeline.add_command(command));
+                    pipeline.query(&mut sync_connection)
+                };
+                // This connection never reloads the slots while a node is down; a new one does.
+                if result.as_ref().is_err_and(|error| error.is_io_error()) {
+                    sync_connection = client.get_connection()?;
+                }
+                result?
             }
             (_, "command") => runtime.block_on(first.query_async(&mut async_connection))?,
-            (_, "pipeline") => {
+            (_, "watch") => runtime.block_on(async {
+                redis::cmd("WATCH").arg(&commands[0][1]).exec_async(&mut async_connection).await?;
+                first.query_async(&mut async_connection).await
+            })?,
+            (_, "pipeline" | "multi") => {
                 let mut pipeline = redis::pipe();
+                if mode == "multi" {
+                    pipeline.atomic();
+                }
                 all.for_each(|command| _ = pipeline.add_command(command));
                 runtime.block_on(pipeline.query_async(&mut async_connection))?
             }
