@@ -376,14 +376,14 @@ impl Batch {
     #[inline]
     fn set_entry(&mut self, row: Row<'_>) -> usize {
         let (record, entry_index) = (row.get_record(), row.get_label());
-        // A paged record is longer than any that the buffer takes.
-        let (bytes, length) = (record.into_parts().0, record.get_length());
+        let ((bytes, paged_value), length) = (record.into_parts(), record.get_length());
         if entry_index == self.entries.len() {
             let (position, location) = (record.get_position(), Location::Buffer(0..0));
             self.entries.push(Entry { position, location, changes: None });
         }
         self.release_row(entry_index);
         match &mut self.entries[entry_index].location {
+            location if paged_value.is_some() => *location = Location::Index(row.share()),
             // A hot key must not fill the batch.
             Location::Buffer(range) if length <= range.len() => {
                 range.end = range.start + bytes.len() as u32;

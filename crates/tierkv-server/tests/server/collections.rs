@@ -8,12 +8,14 @@ use rand::{Rng, SeedableRng};
 use tierkv_commands::{
     MemoryKeyspace, OwnedArguments, Protocol, ReplyWriter, execute, resolve_command,
 };
+use tierkv_engine::StoredSnapshot;
+use tierkv_format::collection::CollectionView;
 use tierkv_format::ledger::Deletion;
 use tierkv_format::{Feature, FeatureSet, KeyHasher};
 use tierkv_runtime::instrument::{plant_bug, take_probe_counts};
 use tierkv_server::{Port, ServerConfig};
 use tierkv_testkit::exact_reply::ExactReply;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::client::Client;
 use crate::harness::{Deployment, Node, start_single_node, wait_until};
@@ -161,6 +163,24 @@ async fn change_to_a_large_value_logs_little_and_is_invisible_until_its_commit()
         let statistics = node.engine.get_statistics();
         assert!(statistics.log_bytes_total - first_bytes < 20 * 400, "{command}");
         assert!((first_bytes..4 * first_bytes).contains(&statistics.memtable_bytes), "{command}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn list_of_tiny_elements_is_logged_at_every_length() {
+    let [node] = create_deployment().start_nodes().await;
+    let mut client = node.connect_to_port(Port::Proxy);
+    client.call(&repeat_operands("RPUSH k", "x", 0..140)).await;
+    for length in (1..140).rev() {
+        client.call("LTRIM k 1 -1").await;
+        let snapshot =
+            StoredSnapshot::open(node.engine.get_tree_context().clone(), 0).await.unwrap();
+        let (records, _) =
+            snapshot.scan(0, 1 << 20, Instant::now() + Duration::from_secs(5)).await.unwrap();
+        assert_eq!(
+            CollectionView::from_record(records[0].view()).unwrap().get_member_count(),
+            length
+        );
     }
 }
 
