@@ -106,6 +106,14 @@ impl LedgerKey {
         self.compute_entry_key(Key { position, bytes: &[] }, Deletion::Write)
     }
 
+    /// Returns the key of the [`Deletion::Write`] entry for the versions at `position` whose TTL is in
+    /// `ttl_class`, an index of [`TTL_CLASS_BOUNDS_MS`]. A write with another TTL does not replace it.
+    pub fn compute_expiring_write_key(&self, position: Position, ttl_class: usize) -> EntryKey {
+        let mut entry_key = self.compute_write_entry_key(position);
+        entry_key.bytes[15] ^= ttl_class as u8 + 1;
+        entry_key
+    }
+
     /// Returns the position of the results of [`Self::compute_row_keys`].
     pub fn compute_row_position(&self, key: Key<'_>) -> Position {
         self.compute_entry_key(key, Deletion::Key).position
@@ -119,6 +127,15 @@ impl LedgerKey {
             entry_key
         })
     }
+}
+
+/// The exclusive upper bound of each TTL class: 30 minutes, 12 hours and 7 days.
+pub const TTL_CLASS_BOUNDS_MS: [u64; 3] = [1_800_000, 43_200_000, 604_800_000];
+
+/// Returns the index in [`TTL_CLASS_BOUNDS_MS`] of the class of `ttl_ms`, or `None` above all bounds.
+#[inline]
+pub fn find_ttl_class(ttl_ms: u64) -> Option<usize> {
+    TTL_CLASS_BOUNDS_MS.iter().position(|bound_ms| ttl_ms < *bound_ms)
 }
 
 /// A mirror ID is shorter than a receipt's time, whose position it takes.
@@ -308,6 +325,9 @@ pub struct TrackedImport {
     pub first_batch: u64,
     #[prost(uint64, tag = "3")]
     pub expiry_ms: u64,
+    /// The TTL classes of the entries count from this time or a later one. An owner of 0.2.0 resets it to 0.
+    #[prost(uint64, tag = "4")]
+    pub start_ms: u64,
 }
 
 /// Every batch through `last_batch` was visible at `visible_ms`.

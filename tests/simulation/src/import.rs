@@ -25,14 +25,20 @@ const DELETIONS: [(&str, &str); 5] = [
 #[derive(Clone)]
 pub struct CopiedRow {
     tag: u64,
-    key: String,
+    pub key: String,
     source_ms: u64,
+    /// Further options of IMPORT, each followed by a space.
+    options: String,
 }
 
 impl CopiedRow {
     pub fn new(world: &World, tag: u64) -> Self {
         let key = format!("{{t{tag}}}i{}", world.take_timestamp_us());
-        Self { tag, key, source_ms: world.env.get_unix_ms() }
+        Self { tag, key, source_ms: world.env.get_unix_ms(), options: String::new() }
+    }
+
+    pub fn with_options(self, options: &str) -> Self {
+        Self { options: format!("{options} "), ..self }
     }
 
     /// Returns the same row, as a source that starts now would read it.
@@ -41,7 +47,7 @@ impl CopiedRow {
     }
 
     pub fn format_import(&self) -> String {
-        format!("IMPORT {} {} MERGE secret 1 other 2", self.key, self.source_ms)
+        format!("IMPORT {} {} {}MERGE secret 1 other 2", self.key, self.source_ms, self.options)
     }
 }
 
@@ -74,6 +80,12 @@ impl ImportClient {
                 self.import_deleted_row(&deleted_rows[index]).await;
             }
         }
+    }
+
+    /// Sends `command` to the owner of tag 0, and panics unless it succeeds.
+    pub async fn expect_success(&mut self, command: &str) {
+        let reply = self.client.send_command(0, command).await;
+        assert!(!matches!(reply, Some(Reply::Error(_)) | None), "{command}: {reply:?}");
     }
 
     pub fn format_deletion(&mut self, row: &CopiedRow) -> String {

@@ -47,6 +47,8 @@ impl Admin {
             ledger.floor_ms = ledger.floor_ms.filter(|floor_ms| *floor_ms <= now_ms);
             ledger.migration_floor_ms =
                 ledger.migration_floor_ms.map(|time_ms| time_ms.min(now_ms));
+            // Any TTL may have elapsed during these imports.
+            ledger.tracked_imports.iter_mut().for_each(|import| import.start_ms = 0);
             // The next owner's covers all batches, and so limits the times of their receipts.
             ledger.covering_commit = None;
             ledger.start_ms = ledger.start_ms.min(now_ms);

@@ -242,15 +242,17 @@ impl<'a> ImportRow<'a> {
         self.fields.list_entries().map_while(|entry| Some(entry.ok()?.field))
     }
 
-    /// Returns whether [`Self::write_row`] could do more than add missing fields.
+    /// Returns whether [`Self::write_row`] could do more than add missing fields. If the key's data
+    /// `may_have_expired`, a missing field may have had a newer value, so adding it counts too.
     pub fn may_replace_data(
         &self,
         keyspace: &mut dyn Keyspace,
         dropped_indexes: &[usize],
+        may_have_expired: bool,
     ) -> Result<bool, CommandError> {
         if self.expiry_ms.is_some_and(|expiry_ms| expiry_ms <= keyspace.get_time_ms()) {
             return Ok(false);
-        } else if self.mode != Mode::Merge {
+        } else if self.mode != Mode::Merge || may_have_expired {
             return Ok(true);
         }
         let old = OldValue(keyspace.get(self.key));

@@ -1,7 +1,7 @@
 //! The positions that a node has recently written. With them, an importer omits the keys that were
 //! written between the start of its process and a barrier (I7).
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,6 +24,8 @@ struct VisibleBatch {
     positions: Arc<[Position]>,
     /// The keys that only rows of tracked imports wrote. They are not in `positions`.
     imported_positions: Box<[Position]>,
+    /// The earliest expiry time of each key whose TTL has a class.
+    expiry_times_ms: Box<[(Position, u64)]>,
 }
 
 impl VisibleBatch {
@@ -32,6 +34,19 @@ impl VisibleBatch {
         2 * size_of::<Self>()
             + size_of_val(&*self.positions)
             + size_of_val(&*self.imported_positions)
+            + size_of_val(&*self.expiry_times_ms)
+    }
+
+    fn list_data_positions(&self) -> Vec<Position> {
+        let positions = self.positions.iter().chain(&self.imported_positions).copied();
+        positions.filter(|position| !is_request(*position)).collect()
+    }
+
+    /// Returns the position and the expiry time of each data key, except the rows of tracked imports.
+    fn list_client_writes(&self) -> Vec<(Position, Option<u64>)> {
+        let expiry_times_ms = BTreeMap::from_iter(self.expiry_times_ms.iter().copied());
+        let positions = self.positions.iter().filter(|position| !is_request(**position));
+        positions.map(|position| (*position, expiry_times_ms.get(position).copied())).collect()
     }
 }
 
@@ -63,6 +78,7 @@ impl RecentBatches {
         number: u64,
         positions: Arc<[Position]>,
         imported_positions: Box<[Position]>,
+        expiry_times_ms: Box<[(Position, u64)]>,
     ) {
         let state = &mut *self.state.lock();
         let batch = VisibleBatch {
@@ -71,6 +87,7 @@ impl RecentBatches {
             visible_time: Instant::now(),
             positions,
             imported_positions,
+            expiry_times_ms,
         };
         state.memory_bytes += batch.get_memory_bytes();
         state.batches.push_back(batch);
@@ -82,26 +99,20 @@ impl RecentBatches {
         }
     }
 
-    /// Returns the data positions of the batches through `last_batch` that became visible at or
-    /// after `since_time`, or `None` if one may have been discarded.
-    fn list_positions(
+    /// Joins `list_items` of the batches through `last_batch` that became visible at or after
+    /// `since_time`. Returns `None` if one may have been discarded.
+    fn collect_items<T>(
         &self,
         namespace: NamespaceId,
         since_time: Instant,
         last_batch: u64,
-        includes_imported: bool,
-    ) -> Option<Vec<Position>> {
+        list_items: fn(&VisibleBatch) -> Vec<T>,
+    ) -> Option<Vec<T>> {
         let state = self.state.lock();
         let batches = state.batches.iter().rev();
-        let positions = (batches.take_while(|batch| batch.visible_time >= since_time))
-            .filter(|batch| batch.namespace == namespace && batch.number <= last_batch)
-            .flat_map(|batch| {
-                let imported_positions =
-                    if includes_imported { &*batch.imported_positions } else { &[] };
-                batch.positions.iter().chain(imported_positions).copied()
-            });
-        (state.discarded_time < Some(since_time))
-            .then(|| positions.filter(|position| !is_request(*position)).collect())
+        let batches = (batches.take_while(|batch| batch.visible_time >= since_time))
+            .filter(|batch| batch.namespace == namespace && batch.number <= last_batch);
+        (state.discarded_time < Some(since_time)).then(|| batches.flat_map(list_items).collect())
     }
 }
 
@@ -119,23 +130,35 @@ impl Namespace {
         since_uptime: Duration,
     ) -> Result<Vec<Position>, IngestError> {
         let ingest = self.find_open_ingest(ingest_id).ok_or(IngestError::Closed)?;
-        self.list_recent_writes(since_uptime, ingest.barrier_batch, true)
+        self.collect_recent_items(
+            since_uptime,
+            ingest.barrier_batch,
+            VisibleBatch::list_data_positions,
+        )
     }
 
-    /// Returns the positions of the keys that were written from `since_uptime` on, through `last_batch`.
-    /// Rows of tracked imports count only if `includes_imported`.
+    /// Returns the position and the expiry time of each write from `since_uptime` on, through
+    /// `last_batch`, except the rows of tracked imports.
     pub(crate) fn list_recent_writes(
         &self,
         since_uptime: Duration,
         last_batch: u64,
-        includes_imported: bool,
-    ) -> Result<Vec<Position>, IngestError> {
+    ) -> Result<Vec<(Position, Option<u64>)>, IngestError> {
+        self.collect_recent_items(since_uptime, last_batch, VisibleBatch::list_client_writes)
+    }
+
+    fn collect_recent_items<T>(
+        &self,
+        since_uptime: Duration,
+        last_batch: u64,
+        list_items: fn(&VisibleBatch) -> Vec<T>,
+    ) -> Result<Vec<T>, IngestError> {
         let recent_batches = &self.engine.recent_batches;
         let since_time = recent_batches.start_time + since_uptime.min(self.get_uptime());
         if self.ingests.takeover_time >= Some(since_time) {
             return Err(IngestError::UnknownWrites("the namespace has moved to another node"));
         }
-        (recent_batches.list_positions(self.id, since_time, last_batch, includes_imported))
+        (recent_batches.collect_items(self.id, since_time, last_batch, list_items))
             .ok_or(IngestError::UnknownWrites("the node has taken too many writes"))
     }
 }
@@ -147,18 +170,32 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn positions_are_complete_or_unknown() {
         let recent_batches = RecentBatches::new(MEMTABLE_DIVISOR * 1000);
+        let list_positions = |since_time, last_batch| {
+            recent_batches.collect_items(
+                0,
+                since_time,
+                last_batch,
+                VisibleBatch::list_data_positions,
+            )
+        };
         let mut times = Vec::new();
         for (namespace, number, positions) in
             [(0, 1, [2, 4]), (1, 1, [6, 8]), (0, 2, [10, 11]), (0, 3, [12, 14])]
         {
             times.push(Instant::now());
-            recent_batches.add_batch(namespace, number, positions.into(), Box::default());
+            recent_batches.add_batch(
+                namespace,
+                number,
+                positions.into(),
+                Box::default(),
+                Box::default(),
+            );
             tokio::time::advance(Duration::from_millis(1)).await;
         }
-        assert_eq!(recent_batches.list_positions(0, times[0], 2, true), Some(vec![10, 2, 4]));
-        assert_eq!(recent_batches.list_positions(0, times[1], 3, true), Some(vec![12, 14, 10]));
-        recent_batches.add_batch(1, 2, [2; 90].into(), Box::default());
-        assert_eq!(recent_batches.list_positions(0, times[0], 3, true), None);
-        assert_eq!(recent_batches.list_positions(0, times[3], 3, true), Some(vec![12, 14]));
+        assert_eq!(list_positions(times[0], 2), Some(vec![10, 2, 4]));
+        assert_eq!(list_positions(times[1], 3), Some(vec![12, 14, 10]));
+        recent_batches.add_batch(1, 2, [2; 90].into(), Box::default(), Box::default());
+        assert_eq!(list_positions(times[0], 3), None);
+        assert_eq!(list_positions(times[3], 3), Some(vec![12, 14]));
     }
 }

@@ -6,7 +6,7 @@
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use tierkv_format::ledger::TrackedImport;
+use tierkv_format::ledger::{EntryKey, TrackedImport, find_ttl_class};
 use tierkv_format::{Feature, Manifest, Position, get_position_slot};
 
 use super::timeline::Timeline;
@@ -53,16 +53,36 @@ impl Ledger {
         Ok(())
     }
 
-    /// Returns [`TrackedImport::first_batch`]. Call it after loading the entries, because compaction
-    /// drops those through the floor batch.
-    pub fn get_first_tracked_batch(&self, job_id: u64, now_ms: u64) -> Result<u64, SourceError> {
+    /// Call it after loading the entries, because compaction drops those through the floor batch.
+    pub fn get_tracked_import(
+        &self,
+        job_id: u64,
+        now_ms: u64,
+    ) -> Result<TrackedImport, SourceError> {
         let mut timeline = self.timeline.lock();
         (timeline.get_tracked_imports())
             .and_then(|imports| imports.iter().copied().find(|import| import.job_id == job_id))
             .filter(|import| import.expiry_ms > now_ms)
-            .map(|import| import.first_batch)
-            .filter(|batch| timeline.is_complete_from_batch(*batch))
+            .filter(|import| timeline.is_complete_from_batch(import.first_batch))
             .ok_or(SourceError::UnknownWrites)
+    }
+
+    /// Returns the entry keys at `position` of the TTL classes that can have elapsed since the start of
+    /// `import`, or `None` if a TTL without a class can have.
+    pub fn list_elapsed_ttl_keys(
+        &self,
+        position: Position,
+        import: TrackedImport,
+        now_ms: u64,
+    ) -> Option<impl Iterator<Item = EntryKey>> {
+        let age_ms = now_ms.saturating_sub(import.start_ms);
+        // The TTL of a write that precedes TRACK has counted since before `start_ms`.
+        find_ttl_class(age_ms + PREPARATION_TIMEOUT.as_millis() as u64)?;
+        let ttl_classes = 0..=find_ttl_class(age_ms)?;
+        Some(
+            ttl_classes
+                .map(move |ttl_class| self.key.compute_expiring_write_key(position, ttl_class)),
+        )
     }
 }
 
@@ -78,40 +98,42 @@ impl Namespace {
         }
         self.wait_until_published(|_| self.ledger.timeline.lock().has_floor()).await?;
         // A refused import adds no entries.
-        self.list_recent_writes(since_uptime, 0, false)?;
+        self.list_recent_writes(since_uptime, 0)?;
         let lifetime = self.engine.get_settings().request_id_retention + PREPARATION_TIMEOUT;
         self.ledger.add_tracked_import(TrackedImport {
             job_id,
             first_batch: self.progress.get_visible_batch() + 1,
             expiry_ms: self.get_time_ms() + lifetime.as_millis() as u64,
+            start_ms: self.get_time_ms(),
         })?;
         let last_untracked_batch = self.wait_for_queued_writes().await?;
-        self.add_write_entries(self.list_recent_writes(
-            since_uptime,
-            last_untracked_batch,
-            false,
-        )?)
-        .await?;
+        self.add_write_entries(self.list_recent_writes(since_uptime, last_untracked_batch)?)
+            .await?;
         Ok(self.publish_barrier().await?)
     }
 
-    async fn add_write_entries(&self, mut positions: Vec<Position>) -> Result<(), EngineError> {
-        positions.sort_unstable();
-        positions.dedup();
-        let submit_entries = |positions: &[Position]| {
-            let positions = positions.to_vec();
-            let (slot, size_bytes) = (get_position_slot(positions[0]), size_of_val(&positions[..]));
+    async fn add_write_entries(
+        &self,
+        mut writes: Vec<(Position, Option<u64>)>,
+    ) -> Result<(), EngineError> {
+        writes.sort_unstable_by_key(|(position, expiry_ms)| {
+            (*position, expiry_ms.unwrap_or(u64::MAX))
+        });
+        writes.dedup_by_key(|(position, _)| *position);
+        let submit_entries = |writes: &[(Position, Option<u64>)]| {
+            let writes = writes.to_vec();
+            let (slot, size_bytes) = (get_position_slot(writes[0].0), size_of_val(&writes[..]));
             self.submit(WriteRequest::for_blind_write(slot, size_bytes, move |transaction| {
-                transaction.add_write_entries(positions.clone())
+                transaction.add_write_entries(writes.clone())
             }))
         };
         let mut tickets = Vec::new();
-        for positions in
-            positions.chunk_by(|left, right| get_position_slot(*left) == get_position_slot(*right))
+        for writes in
+            writes.chunk_by(|left, right| get_position_slot(left.0) == get_position_slot(right.0))
         {
-            for positions in positions.chunks(ENTRIES_PER_REQUEST) {
-                tickets.push(submit_entries(positions));
-                tierkv_runtime::yield_if_due(ENTRY_COST_BYTES * positions.len()).await;
+            for writes in writes.chunks(ENTRIES_PER_REQUEST) {
+                tickets.push(submit_entries(writes));
+                tierkv_runtime::yield_if_due(ENTRY_COST_BYTES * writes.len()).await;
             }
         }
         for mut ticket in tickets {

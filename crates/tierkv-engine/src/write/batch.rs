@@ -11,7 +11,7 @@ use tierkv_cache::{
     AppendHint, LockedIndex, Lookup, OwnedRow, Row, RowIndex, SharedRow, preload_value,
 };
 use tierkv_format::edit::Edit;
-use tierkv_format::ledger::LedgerEntry;
+use tierkv_format::ledger::{LedgerEntry, find_ttl_class};
 use tierkv_format::record::RecordPatch;
 use tierkv_format::{Key, Position, Record, RecordRef};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
@@ -91,6 +91,8 @@ pub(crate) struct Batch {
     entries: Vec<Entry>,
     /// By entry index, whether only rows of tracked imports wrote the key. A missing flag is false.
     imported_flags: Vec<bool>,
+    /// By entry index, the earliest expiry time of the key's versions, if that TTL has a class (L9).
+    expiry_times_ms: Vec<Option<u64>>,
     buffer: Vec<u8>,
     order: OnceLock<Order>,
     /// The part of `reservation` that is in use.
@@ -138,6 +140,7 @@ impl Batch {
             start_ms,
             entries: Vec::new(),
             imported_flags: Vec::new(),
+            expiry_times_ms: Vec::new(),
             buffer: Vec::new(),
             order: OnceLock::new(),
             memory_bytes: 0,
@@ -381,6 +384,9 @@ impl Batch {
             let (position, location) = (record.get_position(), Location::Buffer(0..0));
             self.entries.push(Entry { position, location, changes: None });
         }
+        if let Some(expiry_ms) = record.get_expiry().get_earliest_ms() {
+            self.record_expiry_time(entry_index, expiry_ms);
+        }
         self.release_row(entry_index);
         match &mut self.entries[entry_index].location {
             location if paged_value.is_some() => *location = Location::Index(row.share()),
@@ -400,6 +406,21 @@ impl Batch {
         }
         self.memory_bytes += get_memory_bytes(length);
         entry_index
+    }
+
+    fn record_expiry_time(&mut self, entry_index: usize, expiry_ms: u64) {
+        if find_ttl_class(expiry_ms.saturating_sub(self.start_ms)).is_some() {
+            self.expiry_times_ms.resize(self.entries.len(), None);
+            let earliest_ms = self.expiry_times_ms[entry_index].get_or_insert(expiry_ms);
+            *earliest_ms = expiry_ms.min(*earliest_ms);
+        }
+    }
+
+    /// Returns the position and the earliest expiry time of each key whose TTL has a class.
+    pub fn list_expiry_times(&self) -> Box<[(Position, u64)]> {
+        (self.entries.iter().zip(&self.expiry_times_ms))
+            .filter_map(|(entry, expiry_ms)| Some((entry.position, (*expiry_ms)?)))
+            .collect()
     }
 
     #[inline]

@@ -1,6 +1,6 @@
 //! A transaction's use of the deletion ledger: adding entries, and filtering imported rows.
 
-use tierkv_format::ledger::{Deletion, LedgerEntry};
+use tierkv_format::ledger::{Deletion, LedgerEntry, find_ttl_class};
 use tierkv_format::{Expiry, Key, OwnedKey, Position, RecordKind};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 
@@ -71,11 +71,17 @@ impl ImportedFields {
 }
 
 impl Namespace {
-    /// Makes `request` load what [`Transaction::is_written_during_import`] needs.
-    pub fn declare_tracked_row(&self, request: &mut WriteRequest, key: Key<'_>) {
-        let entry_key = self.ledger.get_key().compute_write_entry_key(key.position);
-        request.read_keys.push(entry_key.view().to_owned_key());
-        request.size_bytes += 2 * size_of_val(&entry_key);
+    /// Makes `request` load what [`Transaction::is_written_during_import`] and
+    /// [`Transaction::may_have_expired_during_import`] need.
+    pub fn declare_tracked_row(&self, request: &mut WriteRequest, key: Key<'_>, job_id: u64) {
+        let write_key = self.ledger.get_key().compute_write_entry_key(key.position);
+        let now_ms = self.get_time_ms();
+        let expiring_keys = (self.ledger.get_tracked_import(job_id, now_ms).ok())
+            .and_then(|import| self.ledger.list_elapsed_ttl_keys(key.position, import, now_ms));
+        for entry_key in expiring_keys.into_iter().flatten().chain([write_key]) {
+            request.read_keys.push(entry_key.view().to_owned_key());
+            request.size_bytes += 2 * size_of_val(&entry_key);
+        }
     }
 
     /// Makes `request` load what [`Transaction::filter_row`] needs for the same arguments.
@@ -164,16 +170,24 @@ impl Transaction<'_> {
     #[inline]
     pub(super) fn record_tracked_writes(&mut self) {
         if self.deletions.ledger.is_tracking_writes() && !self.deletions.has_tracked_row {
-            self.add_write_entries(self.list_written_data_positions());
+            self.add_write_entries(self.list_data_writes());
         }
     }
 
-    pub(crate) fn add_write_entries(&mut self, positions: Vec<Position>) {
+    /// `writes` holds the position and the earliest expiry time of each version.
+    pub(crate) fn add_write_entries(&mut self, writes: Vec<(Position, Option<u64>)>) {
         let entry = LedgerEntry { batch: u64::MAX, ..LedgerEntry::default() };
-        for position in positions {
-            let entry_key = self.deletions.ledger.get_key().compute_write_entry_key(position);
-            if self.has_memory_for_write() {
-                self.add_write(entry.to_record(entry_key.view()));
+        let (ledger_key, now_ms) = (self.deletions.ledger.get_key(), self.get_time_ms());
+        for (position, expiry_ms) in writes {
+            let expiring_key = expiry_ms
+                .and_then(|expiry_ms| find_ttl_class(expiry_ms.saturating_sub(now_ms)))
+                .map(|ttl_class| ledger_key.compute_expiring_write_key(position, ttl_class));
+            for entry_key in
+                expiring_key.into_iter().chain([ledger_key.compute_write_entry_key(position)])
+            {
+                if self.has_memory_for_write() {
+                    self.add_write(entry.to_record(entry_key.view()));
+                }
             }
         }
     }
@@ -183,19 +197,42 @@ impl Transaction<'_> {
     pub fn is_written_during_import(&mut self, key: Key<'_>, job_id: u64) -> bool {
         let ledger = self.deletions.ledger;
         self.deletions.has_tracked_row = true;
-        let first_batch = match ledger.get_first_tracked_batch(job_id, self.get_time_ms()) {
-            Ok(batch) => batch,
+        let first_batch = match ledger.get_tracked_import(job_id, self.get_time_ms()) {
+            Ok(import) => import.first_batch,
             Err(error) => {
                 self.deletions.source_error = Some(error);
                 return true;
             }
         };
-        self.get(ledger.get_key().compute_write_entry_key(key.position).view()).is_some_and(
-            |record| {
-                let entry = LedgerEntry::from_record(record).ok().flatten();
-                entry.is_none_or(|entry| entry.batch >= first_batch)
-            },
+        self.has_entry_since(
+            ledger.get_key().compute_write_entry_key(key.position).view(),
+            first_batch,
         )
+    }
+
+    /// A malformed entry counts as one from `first_batch` on.
+    fn has_entry_since(&self, entry_key: Key<'_>, first_batch: u64) -> bool {
+        self.get(entry_key).is_some_and(|record| {
+            let entry = LedgerEntry::from_record(record).ok().flatten();
+            entry.is_none_or(|entry| entry.batch >= first_batch)
+        })
+    }
+
+    /// Returns whether a version of `key` that was written during import `job_id` may have expired,
+    /// or one of its fields.
+    pub fn may_have_expired_during_import(&self, key: Key<'_>, job_id: u64) -> bool {
+        if is_bug_planted("import_ignores_expired_write") {
+            return false;
+        }
+        let ledger = self.deletions.ledger;
+        let Ok(import) = ledger.get_tracked_import(job_id, self.get_time_ms()) else { return true };
+        let entry_keys = ledger.list_elapsed_ttl_keys(key.position, import, self.get_time_ms());
+        // A class is undeclared if the import has reached it since the request was made.
+        let may_exist = |entry_key: Key<'_>| {
+            !self.has_version(entry_key) || self.has_entry_since(entry_key, import.first_batch)
+        };
+        entry_keys
+            .is_none_or(|mut entry_keys| entry_keys.any(|entry_key| may_exist(entry_key.view())))
     }
 
     /// Attributes the writes since [`Self::get_write_count`] returned `start_count` to a row of a tracked import.

@@ -74,6 +74,15 @@ impl Content {
         }
     }
 
+    fn get_expiry(&self) -> Expiry {
+        match self {
+            Self::Patched(record, RecordPatch::KeyExpiry(expiry_ms)) => {
+                Expiry { key_ms: Some(*expiry_ms), ..record.view().get_expiry() }
+            }
+            _ => self.view().get_expiry(),
+        }
+    }
+
     /// Leaves an invalid record behind.
     fn take_record(&mut self) -> Record {
         match std::mem::replace(self, Self::Record(Record::from_encoded(Bytes::new()))) {
@@ -279,10 +288,13 @@ impl<'a> Transaction<'a> {
         positions.filter(|position| !is_request(*position))
     }
 
-    pub(super) fn list_written_data_positions(&self) -> Vec<Position> {
+    /// Returns the position and the earliest expiry time of each written data key.
+    pub(super) fn list_data_writes(&self) -> Vec<(Position, Option<u64>)> {
         let versions = self.versions.iter().filter(|version| version.is_written);
-        let positions = versions.map(|version| version.get_key().position);
-        positions.filter(|position| !is_request(*position)).collect()
+        let writes = versions.map(|version| {
+            (version.get_key().position, version.content.get_expiry().get_earliest_ms())
+        });
+        writes.filter(|(position, _)| !is_request(*position)).collect()
     }
 
     /// Ends the transaction. Also returns the buffer that each [`Difference`] refers to.

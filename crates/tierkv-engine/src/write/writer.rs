@@ -352,6 +352,7 @@ impl Writer {
             number,
             positions,
             imported_positions,
+            batch.list_expiry_times(),
         );
         self.context.rows.publish_batch(number, batch.list_positions(), batch.get_replay_bytes());
         state.expiry_dependencies.remove_batches(number);

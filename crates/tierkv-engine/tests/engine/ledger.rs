@@ -517,7 +517,7 @@ async fn is_written_during_import(node: &Node, key: &str) -> Option<bool> {
     let mut request = node.create_request(key, |transaction, key| {
         transaction.is_written_during_import(key, JOB_ID).to_string()
     });
-    node.namespace.declare_tracked_row(&mut request, node.hash_key(key));
+    node.namespace.declare_tracked_row(&mut request, node.hash_key(key), JOB_ID);
     match get_reply(node.namespace.submit(request)).await {
         Err(WriteError::Source(SourceError::UnknownWrites)) => None,
         reply => Some(reply.unwrap() == "true"),

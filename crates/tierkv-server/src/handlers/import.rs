@@ -37,8 +37,8 @@ pub(super) fn declare_import(
 ) {
     if let Ok(row) = ImportRow::parse(arguments) {
         let key = hasher.hash_key(row.key);
-        if row.job_id.is_some() {
-            namespace.declare_tracked_row(request, key);
+        if let Some(job_id) = row.job_id {
+            namespace.declare_tracked_row(request, key, job_id);
         }
         namespace.declare_imported_row(request, key, get_source(&row), row.list_fields());
     }
@@ -64,9 +64,14 @@ fn import_row(
     let filter = keyspace.transaction.filter_row(key, get_source(&row), row.list_fields());
     let is_written =
         row.job_id.is_some_and(|job_id| keyspace.transaction.is_written_during_import(key, job_id));
+    let may_have_expired = is_written
+        && row
+            .job_id
+            .is_some_and(|job_id| keyspace.transaction.may_have_expired_during_import(key, job_id));
     match (filter, row.mirror_id) {
         (RowFilter::Keep { dropped_indexes }, _)
-            if is_written && row.may_replace_data(keyspace, &dropped_indexes)? =>
+            if is_written
+                && row.may_replace_data(keyspace, &dropped_indexes, may_have_expired)? =>
         {
             Ok(ImportOutcome::Withheld)
         }

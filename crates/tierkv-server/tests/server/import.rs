@@ -384,3 +384,63 @@ async fn row_of_a_tracked_import_changes_no_data_of_a_key_that_was_written_since
     ];
     client.check_pipeline(&steps).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn row_of_a_tracked_import_restores_no_field_that_was_rewritten_and_has_expired() {
+    // The commands before and after the expiry. `K` stands for the key.
+    let cases: [(&[&str], &str); 6] = [
+        (&["HSET K score new", "PEXPIRE K 500"], "EXISTS K"),
+        (&["SET K new PX 500"], "EXISTS K"),
+        (&["HSET K score new", "PEXPIRE K 500"], "HSET K other 1"),
+        (&["HSET K score new other 1", "HPEXPIRE K 500 FIELDS 1 score"], "EXISTS K"),
+        (&["HSETEX K PX 500 FIELDS 1 score new"], "HSETEX K EX 9000 FIELDS 1 other 1"),
+        (
+            &["HSETEX K EX 9000000 FIELDS 2 score new other 1", "HPEXPIRE K 500 FIELDS 1 score"],
+            "HSET K other 2",
+        ),
+    ];
+    let node = start_single_node(ServerConfig::default()).await;
+    let mut client = node.connect();
+    for (index, (writes, later_command)) in cases.iter().cycle().take(2 * cases.len()).enumerate() {
+        let arguments = format!("{index} {}", read_uptime_us(&mut client).await);
+        let (key, precedes_track) = (format!(" key-{index}"), index < cases.len());
+        if !precedes_track {
+            send_to_all_namespaces(&node, &mut client, "TRACK", &arguments).await;
+        }
+        for write in *writes {
+            assert!(!client.call(&write.replace(" K", &key)).await.starts_with('-'), "{write}");
+        }
+        sleep(Duration::from_secs(1)).await;
+        client.call(&later_command.replace(" K", &key)).await;
+        if precedes_track {
+            send_to_all_namespaces(&node, &mut client, "TRACK", &arguments).await;
+        }
+        let import = format!("IMPORT{key} 0 JOB {index} MERGE score old");
+        for _ in 0..2 {
+            client
+                .check_pipeline(&[(&import, ":-4"), (&format!("HGET{key} score"), "$null")])
+                .await;
+            flush_memtables(&node).await;
+        }
+        send_to_all_namespaces(&node, &mut client, "UNTRACK", &index.to_string()).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn row_of_a_tracked_import_adds_fields_until_the_class_of_a_written_ttl_can_elapse() {
+    let node = start_single_node(ServerConfig::default()).await;
+    let mut client = node.connect();
+    let arguments = format!("7 {}", read_uptime_us(&mut client).await);
+    client.run_pipeline(&["HSET {a}early a 1", "SET {a}short 1 PX 100"]).await;
+    send_to_all_namespaces(&node, &mut client, "TRACK", &arguments).await;
+    client.run_pipeline(&["HSET minutes a 1", "EXPIRE minutes 1900"]).await;
+    client.run_pipeline(&["HSET day a 1", "EXPIRE day 86400"]).await;
+    client.check_pipeline(&[("IMPORT minutes 0 JOB 7 MERGE b 1", ":0")]).await;
+    sleep(Duration::from_secs(1901)).await;
+    let steps = [
+        ("IMPORT minutes 0 JOB 7 MERGE a 0", ":-4"),
+        ("IMPORT day 0 JOB 7 MERGE b 1", ":0"),
+        ("IMPORT {a}early 0 JOB 7 MERGE b 1", ":0"),
+    ];
+    node.connect().check_pipeline(&steps).await;
+}

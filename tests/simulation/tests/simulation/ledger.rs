@@ -158,3 +158,18 @@ fn takeovers_do_not_apply_an_unflushed_delete_to_a_later_source() {
     });
     expect_success("takeovers", &report);
 }
+
+#[test]
+fn import_restores_no_field_that_was_rewritten_and_expired_before_a_takeover() {
+    check_rule("import_ignores_expired_write", create_parameters(1), |world| async move {
+        let (stage, mut importer) = (Stage::start(world.clone()).await, ImportClient::new(&world));
+        let row = CopiedRow::new(&world, 0).with_options("JOB 7");
+        importer.expect_success("TIERKV INGEST TRACK 0 7 1000000000000").await;
+        importer.expect_success(&format!("HSETEX {} PX 500 FIELDS 1 secret 2", row.key)).await;
+        world.kill_node(stage.owner);
+        world.start_node(stage.owner);
+        sleep(8 * SECOND).await;
+        importer.expect_success(&format!("HSET {} later 1", row.key)).await;
+        importer.import_deleted_row(&row).await;
+    });
+}

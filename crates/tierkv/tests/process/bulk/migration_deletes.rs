@@ -141,6 +141,24 @@ fn expiry_eviction_and_changes_of_another_database_are_no_deletes() {
 
 #[test]
 #[ignore = "needs valkey-server on PATH"]
+fn copy_keeps_no_old_value_of_data_that_was_rewritten_and_has_expired() {
+    let (source, fixture) = (Valkey::start(&[]), Fixture::start());
+    run_commands(&source, &["HSET key a old", "HSET field a old b old"]);
+    let migration = fixture.start_migration(&source, &[]);
+    finish_migration(&fixture, migration, || {
+        run_commands(
+            &source,
+            &["HSETEX field PX 1 FIELDS 1 a new", "HSET key a new", "PEXPIRE key 2"],
+        );
+        wait_for_absence(&source, "key");
+    });
+    fixture.assert_hash("key", "");
+    fixture.assert_hash("field", "b=old");
+    assert_older_import_is_refused(&fixture);
+}
+
+#[test]
+#[ignore = "needs valkey-server on PATH"]
 fn removal_without_an_event_counts_as_a_delete() {
     let (source, fixture) = (Valkey::start(&["--rename-command", "CONFIG", ""]), Fixture::start());
     let migration = fixture.start_migration(&source, &[]);

@@ -1,6 +1,10 @@
 //! The writes that `TIERKV INGEST TRACK` finds since the start of an importer.
 
-use super::{Fixture, connect};
+use std::io::Write;
+use std::process::Stdio;
+
+use super::{Fixture, connect, create_import, read_hash};
+use crate::harness::wait_until;
 
 fn run_direct_command(fixture: &Fixture, command: &str) -> redis::Value {
     let mut client =
@@ -54,5 +58,42 @@ fn track_records_the_earlier_writes_of_clients_but_not_the_rows_of_another_impor
         let reply =
             run_direct_command(&fixture, &format!("IMPORT {{b}}{index} 0 JOB 2 MERGE a 5 b 5"));
         assert_eq!(reply, redis::Value::Int(if is_withheld { -4 } else { 0 }), "{commands:?}");
+    }
+}
+
+#[test]
+fn import_restores_no_key_or_field_that_was_rewritten_and_has_expired() {
+    for is_bulk in [false, true] {
+        let fixture = Fixture::start();
+        let arguments = match is_bulk {
+            true => fixture.format_bulk_arguments("- --format csv --replace"),
+            false => "- --format csv".into(),
+        };
+        let mut command = create_import(&fixture.cluster, fixture.directory.path(), &arguments);
+        let mut import = command.stdin(Stdio::piped()).spawn().unwrap();
+        let state_file = fixture.directory.path().join("tierkv-import-state.json");
+        wait_until("the import has started", || state_file.exists());
+        for command in [
+            "HSET key score new",
+            "PEXPIRE key 1",
+            "HSET field score new other 1",
+            "HPEXPIRE field 1 FIELDS 1 score",
+        ] {
+            fixture.run_command(command);
+        }
+        wait_until("the expiry", || {
+            read_hash(&mut connect(&fixture.cluster), "field") == "other=1"
+        });
+        import
+            .stdin
+            .take()
+            .unwrap()
+            .write_all(b"key,score\nkey,old\nfield,old\nother,old\n")
+            .unwrap();
+        // Only a plain import reports the rows that it withholds.
+        assert_eq!(import.wait().unwrap().success(), is_bulk);
+        fixture.assert_hash("key", "");
+        fixture.assert_hash("field", "other=1");
+        fixture.assert_hash("other", "score=old");
     }
 }
