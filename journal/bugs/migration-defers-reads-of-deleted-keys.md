@@ -3,7 +3,7 @@
 - ID: p-tools-3
 - State: fixed
 - Found by: an independent model tester of the fixes to the operator's tools
-- Test: `rate_limit_of_the_floor_delays_no_read_of_a_deleted_state` in `crates/tierkv/tests/process/bulk/migration_deletes.rs`
+- Test: `ambiguous_event_delays_no_read_of_a_deleted_state` in `crates/tierkv/tests/process/bulk/migration_deletes.rs`
 
 ## Symptom
 

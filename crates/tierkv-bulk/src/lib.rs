@@ -19,7 +19,7 @@ pub use export::export_cluster;
 pub use generate::{GenerateOptions, generate_runs};
 pub use import::{
     BulkOptions, Comparison, ImportOptions, ImportSummary, Migration, MigrationOptions,
-    StagedSources, StateLock, import_files, ingest_files,
+    StagedSources, StateLock, abort_migrations, import_files, ingest_files,
 };
 pub use sorter::{RecordSorter, SortedRecords};
 pub use warm::{WarmSummary, warm_prefix};

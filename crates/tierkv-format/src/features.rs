@@ -23,6 +23,8 @@ pub enum Feature {
     EraseBlocks = 6,
     /// Records and edits hold sorted sets, sets and lists.
     Collections = 7,
+    /// The manifest lists the open migrations, during which other imports are refused.
+    OpenMigrations = 8,
 }
 
 impl Feature {
@@ -35,6 +37,7 @@ impl Feature {
         Self::DeletionLedger,
         Self::BulkIngest,
         Self::EraseBlocks,
+        Self::OpenMigrations,
     ];
     /// The features that this release reads, but that only tests enable.
     pub const UNSTABLE: &[Self] = &[Self::Collections];

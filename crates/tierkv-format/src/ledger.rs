@@ -284,6 +284,9 @@ pub struct LedgerInfo {
     /// Oldest first. An owner of an earlier release drops them, and so ends those imports.
     #[prost(message, repeated, tag = "11")]
     pub tracked_imports: Vec<TrackedImport>,
+    /// While it has an element, every source except a mirror is refused.
+    #[prost(message, repeated, tag = "20")]
+    pub open_migrations: Vec<OpenMigration>,
     /// Every entry of ERASE through this position has a copy in the erase index (B4).
     #[prost(fixed64, optional, tag = "30")]
     pub indexed_position: Option<Position>,
@@ -313,6 +316,19 @@ impl UnrecordedExpiry {
             end_ms: self.end_ms.max(other.end_ms),
         }
     }
+}
+
+/// A run of `tierkv migrate`, whose source may have deleted data without an entry at any time (L5).
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, prost::Message)]
+pub struct OpenMigration {
+    #[prost(fixed64, tag = "1")]
+    pub run_id: u64,
+    /// Identifies the migrated keys. A later run with the same value replaces this one.
+    #[prost(fixed64, tag = "2")]
+    pub prefix_digest: u64,
+    /// Its rows are refused.
+    #[prost(bool, tag = "3")]
+    pub is_closing: bool,
 }
 
 /// An import during which each write adds a [`Deletion::Write`] entry (L9).

@@ -25,8 +25,10 @@ pub enum Defect {
     IncludeEntriesOfOtherBranch,
     IgnoreMigrationFloor,
     MigrationKeepsFloorBatch,
-    MigrationRowBeforeFloor,
-    MigrationRaisesOnlyAtFirstEvent,
+    MigrationRowBeforePublishedMark,
+    IgnoreOpenMigration,
+    AbortKeepsFloor,
+    MigrationRowAfterAbort,
 }
 
 pub const DEFECTS: &[Defect] = {
@@ -49,8 +51,10 @@ pub const DEFECTS: &[Defect] = {
         IncludeEntriesOfOtherBranch,
         IgnoreMigrationFloor,
         MigrationKeepsFloorBatch,
-        MigrationRowBeforeFloor,
-        MigrationRaisesOnlyAtFirstEvent,
+        MigrationRowBeforePublishedMark,
+        IgnoreOpenMigration,
+        AbortKeepsFloor,
+        MigrationRowAfterAbort,
     ]
 };
 
@@ -76,11 +80,9 @@ struct Entry {
 enum MigrationPhase {
     #[default]
     Idle,
-    /// `has_older_source`: the source had read its clock and its row before the delete.
-    EventReceived {
-        has_older_source: bool,
-        is_floor_raised: bool,
-    },
+    /// The owner lists the migration, and a successor would not.
+    Listed,
+    Published,
     RowApplied,
 }
 
@@ -116,6 +118,10 @@ pub struct State {
 }
 
 impl State {
+    fn apply_hidden_delete(&mut self) {
+        (self.is_present, self.is_source_row_deleted) = (false, self.has_source_row);
+    }
+
     fn raise_floor_batch(&mut self) {
         self.is_source_below_floor_batch = self.has_source_batch && self.is_source_row_deleted;
     }
@@ -140,6 +146,8 @@ impl Ledger {
                 && self.has_defect(Defect::IncludeEntriesOfOtherBranch);
         (state.floor.is_some_and(|floor| floor <= cutoff) || self.has_defect(Defect::IgnoreFloor))
             && (state.migration_floor <= cutoff || self.has_defect(Defect::IgnoreMigrationFloor))
+            && (state.migration_phase == MigrationPhase::Idle
+                || self.has_defect(Defect::IgnoreOpenMigration))
             && !(state.has_source_batch && lacks_batch)
             && (!state.is_source_diverged || self.has_defect(Defect::IgnoreBranch))
             && !has_queued_entry
@@ -262,58 +270,42 @@ impl Ledger {
         });
     }
 
-    /// A hidden delete applies to every source from the raise after its row on. If a raise precedes the
-    /// row, it applies to an older source once the row has. To bound the states, the phases exclude
-    /// clients' writes, and beside those a whole migration is one step.
+    /// To bound the states, the phases exclude clients' writes, and beside those a whole migration is one step.
     fn add_migration_steps(&self, steps: &mut Steps<'_, State>) {
         use MigrationPhase::*;
-        if steps.state.migration_phase == Idle && steps.state.migration_floor == 0 {
+        let (phase, has_floor) = (steps.state.migration_phase, steps.state.migration_floor > 0);
+        if phase == Idle && !has_floor {
             steps.add(ENVIRONMENT, "a migration misses a delete", |state| {
-                self.finish_migration(state)
+                state.apply_hidden_delete();
+                self.close_migration(state);
+            });
+            if steps.state.write_count == 0 {
+                steps.add(0, "lists a migration", |state| state.migration_phase = Listed);
+            }
+        }
+        if phase == Listed {
+            steps.add(0, "publishes the migration", |state| state.migration_phase = Published);
+        }
+        if phase == Published
+            || phase == Listed && self.has_defect(Defect::MigrationRowBeforePublishedMark)
+            || has_floor && self.has_defect(Defect::MigrationRowAfterAbort)
+        {
+            steps.add(ENVIRONMENT, "the migration applies a row that hides a delete", |state| {
+                state.apply_hidden_delete();
+                state.migration_phase = if phase == Published { RowApplied } else { phase };
             });
         }
-        if let EventReceived { is_floor_raised: false, .. } = steps.state.migration_phase {
-            steps.add(
-                ENVIRONMENT,
-                "the migration applies the row during the rate limit",
-                |state| {
-                    (state.is_present, state.migration_phase) = (false, RowApplied);
-                },
-            );
+        if phase == Published || phase == RowApplied && self.has_defect(Defect::AbortKeepsFloor) {
+            steps.add(ENVIRONMENT, "the migration ends without a floor", |state| {
+                state.migration_phase = Idle
+            });
         }
-        match steps.state.migration_phase {
-            Idle if steps.state.write_count > 0 => {}
-            Idle => steps.add(ENVIRONMENT, "an event hides a delete from a migration", |state| {
-                let has_older_source = state.has_source_row && state.source_time.is_some();
-                state.migration_phase = EventReceived { has_older_source, is_floor_raised: false };
-            }),
-            EventReceived { has_older_source, is_floor_raised: false }
-                if !self.has_defect(Defect::MigrationRowBeforeFloor) =>
-            {
-                steps.add(ENVIRONMENT, "the migration raises the floor", |state| {
-                    if state.migration_floor == 0
-                        || !self.has_defect(Defect::MigrationRaisesOnlyAtFirstEvent)
-                    {
-                        state.migration_floor = state.time + 1;
-                    }
-                    state.migration_phase =
-                        EventReceived { has_older_source, is_floor_raised: true };
-                })
-            }
-            EventReceived { has_older_source, .. } => {
-                steps.add(ENVIRONMENT, "the migration applies the row", |state| {
-                    state.is_source_row_deleted |= has_older_source;
-                    (state.is_present, state.migration_phase) = (false, RowApplied);
-                })
-            }
-            RowApplied => steps.add(ENVIRONMENT, "the migration raises the floor again", |state| {
-                self.finish_migration(state)
-            }),
+        if phase != Idle {
+            steps.add(ENVIRONMENT, "the migration is aborted", |state| self.close_migration(state));
         }
     }
 
-    fn finish_migration(&self, state: &mut State) {
-        (state.is_present, state.is_source_row_deleted) = (false, state.has_source_row);
+    fn close_migration(&self, state: &mut State) {
         (state.migration_floor, state.migration_phase) = (state.time + 1, MigrationPhase::Idle);
         if !self.has_defect(Defect::MigrationKeepsFloorBatch) {
             state.raise_floor_batch();
@@ -323,6 +315,9 @@ impl Ledger {
     fn take_over(&self, state: &mut State) {
         state.queue.clear();
         state.floor = state.published_floor;
+        if state.migration_phase == MigrationPhase::Listed {
+            state.migration_phase = MigrationPhase::Idle;
+        }
         if let Some(Entry { visible_time, log_time: Some(log_time) }) = &mut state.entry {
             *visible_time = if self.has_defect(Defect::ReplayKeepsEvaluationTime) {
                 *log_time

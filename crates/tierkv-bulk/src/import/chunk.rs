@@ -171,6 +171,14 @@ impl Transaction {
     }
 }
 
+/// One node of a live source, in one run of a migration.
+#[derive(Clone, Copy)]
+pub struct Mirror {
+    pub source_id: u64,
+    pub run_id: u64,
+    pub trusts_source: bool,
+}
+
 /// Selects the deletes that drop a row.
 struct Filter {
     source_time_ms: String,
@@ -252,10 +260,15 @@ impl ChunkBuilder {
         self.filter.job_id = Some(self.id.get_tracked_job_id().to_string());
     }
 
-    /// Makes the following rows those of the live source `mirror_id`.
-    pub fn set_mirror(&mut self, mirror_id: u64, trusts_source: bool, deletes: MirroredDeletes) {
+    /// Makes the following rows those of a live source.
+    pub fn set_mirror(
+        &mut self,
+        Mirror { source_id, run_id, trusts_source }: Mirror,
+        deletes: MirroredDeletes,
+    ) {
         let arguments = &mut self.filter.mirror_arguments;
-        *arguments = vec!["MIRROR".into(), "SOURCEID".into(), mirror_id.to_string()];
+        *arguments = vec!["MIRROR".into(), "SOURCEID".into(), source_id.to_string()];
+        arguments.extend(["MIGRATION".into(), run_id.to_string()]);
         arguments.extend(trusts_source.then(|| "TRUSTSOURCE".into()));
         match deletes {
             MirroredDeletes::LastingData => {}

@@ -43,7 +43,7 @@ use self::columns::RowMapper;
 use self::ingest::RowEncoder;
 pub use self::ingest::{BulkOptions, ingest_files};
 use self::inputs::{InputFile, open_inputs};
-pub use self::migration::{Comparison, Migration, MigrationOptions};
+pub use self::migration::{Comparison, Migration, MigrationOptions, abort_migrations};
 use self::options::Format;
 pub use self::options::ImportOptions;
 use self::sender::Sender;

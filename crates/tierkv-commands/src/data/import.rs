@@ -73,6 +73,8 @@ pub struct ImportRow<'a> {
     pub accepts_lost_deletes: bool,
     pub ignores_flushall: bool,
     pub mirror_id: Option<u64>,
+    /// The run of `tierkv migrate` that must be open.
+    pub migration_id: Option<u64>,
     pub trusts_source: bool,
     pub mirrored_deletes: MirroredDeletes,
     mode: Mode,
@@ -149,6 +151,7 @@ impl<'a> ImportRow<'a> {
         let (mut source_id, mut mirrored_deletes) =
             (MIRROR_IDS.start, MirroredDeletes::LastingData);
         let (mut trusts_source, mut branch_id, mut job_id) = (false, 0, None);
+        let mut migration_id = None;
         let mode = loop {
             let keyword = take_arguments(&mut rest, 1)?.get(0);
             let is_keyword = |name: &str| keyword.eq_ignore_ascii_case(name.as_bytes());
@@ -166,6 +169,8 @@ impl<'a> ImportRow<'a> {
                 is_mirror = true;
             } else if is_keyword("sourceid") && is_mirror {
                 source_id = take_unsigned(&mut rest)?;
+            } else if is_keyword("migration") && is_mirror {
+                migration_id = Some(take_unsigned(&mut rest)?);
             } else if is_keyword("trustsource") && is_mirror {
                 trusts_source = true;
             } else if is_keyword("keydeleted") && is_mirror {
@@ -208,6 +213,7 @@ impl<'a> ImportRow<'a> {
             accepts_lost_deletes,
             ignores_flushall,
             mirror_id: is_mirror.then_some(source_id),
+            migration_id,
             trusts_source,
             mirrored_deletes,
             mode,

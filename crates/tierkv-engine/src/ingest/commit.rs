@@ -13,7 +13,7 @@ use tokio::time::timeout;
 use super::{IngestError, IngestState};
 use crate::backoff::Backoff;
 use crate::error::{EngineError, TreeError};
-use crate::ledger::{Source, SourceError};
+use crate::ledger::Source;
 use crate::maintenance::UploadScope;
 use crate::namespace::Namespace;
 
@@ -110,8 +110,8 @@ impl Namespace {
             verifier = self.engine.env.spawn(TaskClass::Background, verification) => verifier?,
         };
         // A repair, a migration or a change of the ledger key since the BEGIN has raised the floor.
-        if !ingest.accepts_lost_deletes && !self.ledger.is_complete_since(ingest.cutoff_ms) {
-            return Err(SourceError::NoFloor.into());
+        if !ingest.accepts_lost_deletes {
+            self.ledger.check_complete_since(ingest.cutoff_ms)?;
         }
         let uploads = self.create_upload_scope();
         let run = verifier.finish(&*self.get_tree()?, uploads.clone()).await?;

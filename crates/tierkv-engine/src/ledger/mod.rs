@@ -7,6 +7,7 @@ mod block_filter;
 mod block_loader;
 mod evidence;
 mod expiry_entries;
+mod migrations;
 mod timeline;
 mod tracked_imports;
 
@@ -164,10 +165,10 @@ impl Ledger {
         self.timeline.lock().get_cutoff_ms(source, now_ms, self.get_max_skew_ms())
     }
 
-    /// Returns whether every deletion that became visible from `cutoff_ms` on has an entry.
-    pub fn is_complete_since(&self, cutoff_ms: u64) -> bool {
-        let source = Source { time_ms: cutoff_ms, ..Source::default() };
-        self.timeline.lock().get_cutoff_ms(source, u64::MAX, 0).is_ok()
+    /// Fails unless every deletion that became visible from `cutoff_ms` on has an entry.
+    pub fn check_complete_since(&self, cutoff_ms: u64) -> Result<(), SourceError> {
+        let source = Source { time_ms: cutoff_ms + self.get_max_skew_ms(), ..Source::default() };
+        self.timeline.lock().get_cutoff_ms(source, u64::MAX, source.time_ms - cutoff_ms).map(drop)
     }
 
     /// Call it before publishing an edit that discards an entry of `batch`.
@@ -310,19 +311,6 @@ impl Namespace {
         let nonce = self.get_published().nonce;
         self.ledger.timeline.lock().set_floor(now_ms + 1, floor_batch, nonce);
         self.publish_barrier().await
-    }
-
-    /// Publishes that a migration may have missed any deletion until now (L5). Returns the earliest
-    /// source time that this still accepts, and the milliseconds until then.
-    pub async fn raise_migration_floor(&self) -> Result<[u64; 2], EngineError> {
-        let floor_batch = self.wait_for_queued_writes().await?;
-        let floor_ms = self.wait_for_deletion_time().await + 1;
-        self.ledger.timeline.lock().raise_migration_floor(floor_ms, floor_batch);
-        // The second swap keeps the floor if the head is lost.
-        self.publish_barrier().await?;
-        self.publish_barrier().await?;
-        let earliest_ms = floor_ms + self.ledger.get_max_skew_ms();
-        Ok([earliest_ms, earliest_ms.saturating_sub(self.get_time_ms())])
     }
 
     async fn wait_for_deletion_time(&self) -> u64 {

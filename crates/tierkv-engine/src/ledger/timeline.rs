@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 
 use tierkv_format::Manifest;
 use tierkv_format::history::Branch;
-use tierkv_format::ledger::{CommitTime, LedgerEntry, LedgerInfo, TrackedImport};
+use tierkv_format::ledger::{CommitTime, LedgerEntry, LedgerInfo, OpenMigration, TrackedImport};
 use tierkv_runtime::instrument::is_bug_planted;
 
 /// Above this count, the times of flushed batches are discarded, because their entries hold them.
@@ -28,6 +28,8 @@ pub struct Source {
     pub ignores_flushall: bool,
     /// Identifies a live source, whose rows are newer than the deletions that were copied from it.
     pub mirror_id: Option<u64>,
+    /// The [`OpenMigration::run_id`] that must be open.
+    pub migration_id: Option<u64>,
     /// The row is also newer than the deletions that were copied from other sources.
     pub ignores_all_mirrors: bool,
     /// The last batch in an export of this namespace. Later deletions apply whatever their time,
@@ -82,6 +84,13 @@ pub enum SourceError {
          time {earliest_ms} (Unix milliseconds); pass --source-time if it is newer, or --accept-lost-deletes"
     )]
     BelowMigrationFloor { earliest_ms: u64 },
+    #[error(
+        "a migration is open, and `tierkv migrate` may have missed deletes of its source; cut it over, \
+         after a kill with --resume, or run `tierkv migrate --abort`, or pass --accept-lost-deletes"
+    )]
+    MigrationOpen,
+    #[error("the migration was aborted, or a later run with the same --prefix has replaced it")]
+    MigrationClosed,
     #[error(
         "the export may hold deleted data, because it ends with batch {last_batch} and deletes are \
          recorded only after batch {floor_batch}; export the cluster again, or pass --accept-lost-deletes"
@@ -192,6 +201,15 @@ impl Timeline {
     /// Returns `None` while the format has no ledger.
     pub fn get_tracked_imports(&mut self) -> Option<&mut Vec<TrackedImport>> {
         Some(&mut self.info.as_mut()?.tracked_imports)
+    }
+
+    pub fn get_migration_floor_ms(&self) -> Option<u64> {
+        self.info.as_ref()?.migration_floor_ms
+    }
+
+    /// Returns `None` while the format has no ledger.
+    pub fn get_open_migrations(&mut self) -> Option<&mut Vec<OpenMigration>> {
+        Some(&mut self.info.as_mut()?.open_migrations)
     }
 
     /// Returns whether every entry from `batch` on is still stored.
@@ -317,15 +335,22 @@ impl Timeline {
         let cutoff_ms = source.time_ms.saturating_sub(max_skew_ms);
         let floor_batch = self.info.as_ref().and_then(|info| info.floor_batch).unwrap_or(0);
         // A mirror reads the current state of its source, which has no deleted data.
-        let migration_floor_ms = (self.info.as_ref().and_then(|info| info.migration_floor_ms))
-            .filter(|_| source.mirror_id.is_none())
-            .unwrap_or(0);
+        let migration_floor_ms =
+            self.get_migration_floor_ms().filter(|_| source.mirror_id.is_none()).unwrap_or(0);
+        let migrations = self.info.as_ref().map_or(&[][..], |info| &info.open_migrations);
+        let is_open =
+            |run_id| migrations.iter().any(|each| each.run_id == run_id && !each.is_closing);
+        let is_beside_migration = source.mirror_id.is_none()
+            && !migrations.is_empty()
+            && !is_bug_planted("import_ignores_open_migration");
         match self.info.as_ref().and_then(|info| info.floor_ms) {
             _ if cutoff_ms > now_ms => Err(SourceError::FutureTime),
+            _ if !source.migration_id.is_none_or(is_open) => Err(SourceError::MigrationClosed),
             _ if source.accepts_lost_deletes || is_bug_planted("ledger_ignores_floor") => {
                 Ok(cutoff_ms)
             }
             None => Err(SourceError::NoFloor),
+            Some(_) if is_beside_migration => Err(SourceError::MigrationOpen),
             Some(floor_ms) if cutoff_ms.max(floor_ms) < migration_floor_ms => {
                 let earliest_ms = migration_floor_ms + max_skew_ms;
                 Err(SourceError::BelowMigrationFloor { earliest_ms })

@@ -183,3 +183,18 @@ async fn entry_that_was_flushed_during_a_dispute_keeps_its_time_through_takeover
     }
     assert_time_within_dispute(&node, delete_ms).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn ingest_that_began_before_a_migration_commits_only_after_a_cutover_without_a_floor() {
+    for raises_floor in [false, true] {
+        let node = Cluster::create(1).await.take_over().await;
+        let record = Record::new(node.hash_key("key"), RecordKind::String, Expiry::NEVER, b"");
+        let (request, _) = build_run(&node, record, Source::default()).await.unwrap();
+        node.namespace.open_migration(7, 0).await.unwrap();
+        let commit = || node.namespace.commit_ingest(request, Duration::from_secs(60));
+        let error = commit().await.unwrap_err();
+        assert!(error.to_string().contains("a migration is open"), "{error}");
+        node.namespace.close_migration(Some(7), raises_floor).await.unwrap();
+        assert_eq!(commit().await.is_err(), raises_floor);
+    }
+}

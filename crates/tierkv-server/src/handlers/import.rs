@@ -21,6 +21,7 @@ fn get_source(row: &ImportRow<'_>) -> Source {
         accepts_lost_deletes: row.accepts_lost_deletes,
         ignores_flushall: row.ignores_flushall,
         mirror_id: row.mirror_id,
+        migration_id: row.migration_id,
         // A removal restores nothing.
         ignores_all_mirrors: row.trusts_source || (row.mirror_id.is_some() && row.is_removal()),
         last_batch: row.source_batch,

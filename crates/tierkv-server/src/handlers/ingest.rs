@@ -24,7 +24,8 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 const SYNTAX_ERROR: Refusal = Refusal::Fixed(
     "ERR expected TIERKV INGEST BEGIN namespace job-id source-time-ms [ACCEPTLOST] [IGNOREFLUSH], \
      COMMIT namespace job-id ingest-id object-id length checksum [batch branch-id], ABORT namespace ingest-id, \
-     CLOCK namespace, RAISEFLOOR namespace, WRITES namespace ingest-id since-us, \
+     CLOCK namespace, WRITES namespace ingest-id since-us, OPENMIGRATION namespace run-id prefix-digest, \
+     CLOSEMIGRATION namespace run-id [RAISEFLOOR], ABORTMIGRATIONS namespace, RAISEFLOOR namespace, \
      TRACK namespace job-id since-us, or UNTRACK namespace job-id",
 );
 
@@ -33,7 +34,9 @@ enum Step {
     Commit(CommitRequest),
     Abort { ingest_id: u64 },
     Clock,
-    RaiseFloor,
+    OpenMigration { run_id: u64, prefix_digest: u64 },
+    CloseMigration { run_id: Option<u64>, raises_floor: bool },
+    AbortMigrations,
     Writes { ingest_id: u64, since_uptime: Duration },
     Track { job_id: u64, since_uptime: Duration },
     Untrack { job_id: u64 },
@@ -62,7 +65,16 @@ fn parse_step(arguments: Arguments<'_>) -> Option<(NamespaceId, Step)> {
         }
         ("abort", 5) => Step::Abort { ingest_id: parse_number(4)? },
         ("clock", 4) => Step::Clock,
-        ("raisefloor", 4) => Step::RaiseFloor,
+        ("openmigration", 6) => {
+            Step::OpenMigration { run_id: parse_number(4)?, prefix_digest: parse_number(5)? }
+        }
+        ("closemigration", count @ 5..=6)
+            if count == 5 || &*get_keyword(arguments, 5) == "raisefloor" =>
+        {
+            Step::CloseMigration { run_id: Some(parse_number(4)?), raises_floor: count == 6 }
+        }
+        ("abortmigrations", 4) => Step::AbortMigrations,
+        ("raisefloor", 4) => Step::CloseMigration { run_id: None, raises_floor: true },
         ("writes", 6) => {
             let since_uptime = Duration::from_micros(parse_number(5)?);
             Step::Writes { ingest_id: parse_number(4)?, since_uptime }
@@ -111,7 +123,14 @@ async fn run_step(
             ("closed", [0, 0])
         }
         Step::Clock => ("clock", [namespace.get_uptime().as_micros() as u64, 0]),
-        Step::RaiseFloor => ("floor", namespace.raise_migration_floor().await?),
+        Step::OpenMigration { run_id, prefix_digest } => {
+            namespace.open_migration(run_id, prefix_digest).await?;
+            ("open", [0, 0])
+        }
+        Step::CloseMigration { run_id, raises_floor } => {
+            ("floor", namespace.close_migration(run_id, raises_floor).await?)
+        }
+        Step::AbortMigrations => ("floor", namespace.abort_migrations().await?),
         Step::Writes { ingest_id, since_uptime } => {
             let positions = namespace.list_writes_before_barrier(ingest_id, since_uptime)?;
             let bytes = Vec::from_iter(positions.into_iter().flat_map(u64::to_le_bytes));

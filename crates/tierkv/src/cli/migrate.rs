@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result, bail};
 use redis::{Client, ConnectionAddr, IntoConnectionInfo};
-use tierkv_bulk::{Migration, MigrationOptions};
+use tierkv_bulk::{Migration, MigrationOptions, abort_migrations};
 
 use super::client::{ClientOptions, open_connection, parse_host_and_port};
 use super::print_line;
@@ -15,8 +15,14 @@ use super::system::StopSignals;
 pub struct MigrateArgs {
     /// A Redis or Valkey server, or any node of such a cluster: redis://[USER:PASSWORD@]HOST:PORT[/DATABASE],
     /// or rediss:// for TLS. Pass a password in the variable, which other users cannot list
-    #[arg(long, value_name = "URL", env = "TIERKV_MIGRATE_FROM", hide_env_values = true)]
-    from: String,
+    #[arg(
+        long,
+        value_name = "URL",
+        env = "TIERKV_MIGRATE_FROM",
+        hide_env_values = true,
+        required_unless_present = "abort"
+    )]
+    from: Option<String>,
     /// Any node of the tierkv cluster
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7000")]
     address: String,
@@ -25,14 +31,22 @@ pub struct MigrateArgs {
     /// Only compare the two sides
     #[arg(long)]
     compare: bool,
+    /// End all running or killed migrations, so that the cluster accepts imports of newer data again
+    #[arg(long, conflicts_with_all = ["compare", "resume", "prefix"])]
+    abort: bool,
     #[command(flatten, next_help_heading = "Connection")]
     client: ClientOptions,
 }
 
 pub async fn run_migrate(args: MigrateArgs) -> Result<()> {
+    let connect_target = |address: &str, timeout| args.client.connect_for_writes(address, timeout);
+    let Some(source_url) = args.from.as_deref().filter(|_| !args.abort) else {
+        abort_migrations(&args.address, &connect_target)?;
+        return print_line("No migration is open. The keys that were copied remain.");
+    };
     // The message omits the URL, which may hold a password.
     const INVALID_URL: &str = "--from: expected redis://HOST:PORT or rediss://HOST:PORT";
-    let source = args.from.as_str().into_connection_info().ok().context(INVALID_URL)?;
+    let source = source_url.into_connection_info().ok().context(INVALID_URL)?;
     let (ConnectionAddr::Tcp(host, port) | ConnectionAddr::TcpTls { host, port, .. }) =
         source.addr()
     else {
@@ -48,13 +62,12 @@ pub async fn run_migrate(args: MigrateArgs) -> Result<()> {
         open_connection(&Client::open(source.clone().set_addr(node))?, timeout)
             .with_context(|| format!("cannot connect to {address}"))
     };
-    let connect_target = |address: &str, timeout| args.client.connect_for_writes(address, timeout);
     let migration = Migration::connect(
         &args.options,
         (&format!("{host}:{port}"), &connect_source),
         (&args.address, &connect_target),
     )?;
-    let url = redis::parse_redis_url(&args.from).context(INVALID_URL)?;
+    let url = redis::parse_redis_url(source_url).context(INVALID_URL)?;
     let check_databases = || match url.path().trim_matches('/') {
         "" => migration.refuse_other_databases(),
         _ => Ok(()),

@@ -173,3 +173,24 @@ fn import_restores_no_field_that_was_rewritten_and_expired_before_a_takeover() {
         importer.import_deleted_row(&row).await;
     });
 }
+
+#[test]
+fn successor_refuses_imports_while_a_migration_is_open() {
+    check_rule("import_ignores_open_migration", create_parameters(1), |world| async move {
+        let (stage, mut importer) = (Stage::start(world.clone()).await, ImportClient::new(&world));
+        importer.expect_success("TIERKV INGEST OPENMIGRATION 0 7 0").await;
+        let row = CopiedRow::new(&world, 0);
+        // The source reports the delete as an expiry, so its row adds no entry.
+        importer
+            .expect_success(&row.clone().with_options("MIRROR MIGRATION 7 PXAT 1").format_import())
+            .await;
+        world.kill_node(stage.owner);
+        world.start_node(stage.owner);
+        sleep(8 * SECOND).await;
+        importer.import_deleted_row(&row).await;
+        importer.expect_success("TIERKV INGEST ABORTMIGRATIONS 0").await;
+        importer.import_deleted_row(&row).await;
+        sleep(5 * SECOND).await;
+        importer.expect_success(&row.copy_again(&world).format_import()).await;
+    });
+}

@@ -20,15 +20,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use tierkv_commands::{CommandError, MirroredDeletes};
-use tierkv_format::get_slot;
 use tierkv_format::hash::HashEntry;
 
 use self::changes::{ChangeFeed, Removals};
 pub use self::comparison::Comparison;
-use self::floor::FloorScheduler;
+pub use self::floor::abort_migrations;
 use self::server::{Content, KeyScan, Keys, PIPELINE_KEY_COUNT, Row, RowReader, Server};
 use self::topology::Topology;
-use super::chunk::{ChunkBuilder, WriteMode};
+use super::chunk::{ChunkBuilder, Mirror, WriteMode};
 use super::options::parse_unix_ms;
 use super::sender::{ClusterClock, STALL_TIMEOUT, Sender};
 use super::state::ImportId;
@@ -42,7 +41,6 @@ const ROUND_KEY_COUNT: usize = 30_000;
 const MAX_REMOVAL_PERCENT: usize = 50;
 const MAX_NODE_REMOVAL_PERCENT: usize = 75;
 const TOPOLOGY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_FLOOR_WAIT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Debug, clap::Args)]
@@ -75,6 +73,7 @@ pub struct Migration<'a> {
     later_nodes: Mutex<BTreeSet<String>>,
     /// The outcomes of all imported rows.
     summary: Mutex<ImportSummary>,
+    run_id: u64,
     /// This run may have missed a delete.
     needs_floor: AtomicBool,
 }
@@ -93,6 +92,8 @@ impl<'a> Migration<'a> {
             source,
             later_nodes: Mutex::default(),
             summary: Mutex::default(),
+            run_id: ImportId::new(0).get_tracked_job_id(),
+            // Any row can hide a delete since the earlier run.
             needs_floor: options.resume.into(),
             target: Server::discover(target.0, target.1)?,
         })
@@ -119,18 +120,40 @@ impl<'a> Migration<'a> {
         for (node, feed, _) in &mut inputs {
             feed.enable_events(node, self.source.connect_reusable(node)?)?;
         }
-        // Any row can hide a delete since the earlier run.
-        if self.options.resume {
-            floor::raise_floors(&self.target.create_sender()?.owners)?;
+        let owners = self.target.create_sender()?.owners;
+        let result = floor::open_migration(&owners, self.run_id, prefix).and_then(|()| {
+            self.copy_nodes(inputs, stale_key_senders, is_stopping)
+                .context("the copy is incomplete; repeat the command with --resume")
+        });
+        // A failed run has not applied the last deletes of its source.
+        let needs_floor = self.needs_floor.load(Ordering::SeqCst)
+            || (result.is_err() && self.summary.lock().expect("no thread panics").row_count > 0);
+        let close_result = (self.rediscover_target().and_then(|target| target.create_sender()))
+            .and_then(|sender| floor::close_migration(&sender.owners, self.run_id, needs_floor))
+            .context(
+                "the migration may stay open, which refuses imports until --resume or --abort",
+            );
+        if let (Err(_), Err(close_error)) = (&result, &close_result) {
+            eprintln!("warning: {close_error:#}");
         }
+        result.and(close_result)
+    }
+
+    /// `inputs` holds each source node, its changes, and the receiver of its sender in `stale_key_senders`.
+    fn copy_nodes(
+        &self,
+        inputs: Vec<(&str, ChangeFeed<'_>, Receiver<Keys>)>,
+        stale_key_senders: BTreeMap<&str, SyncSender<Keys>>,
+        is_stopping: &AtomicBool,
+    ) -> Result<()> {
+        let prefix = &self.options.prefix;
         let progress = ProgressBar::no_length()
             .with_style(ProgressStyle::with_template("{human_pos} keys and changes copied")?);
         let incomplete_count = AtomicUsize::new(inputs.len());
         let copy_node = |node: &str,
                          mut feed: ChangeFeed<'_>,
                          stale_keys: Receiver<Keys>,
-                         mut sender: Sender<'_>,
-                         mut floors: FloorScheduler<'_, '_>|
+                         mut sender: Sender<'_>|
          -> Result<()> {
             let mut scan = KeyScan::new(self.source.connect_reusable(node)?, prefix);
             let mut reader = RowReader::new(&self.source);
@@ -151,19 +174,9 @@ impl<'a> Migration<'a> {
                 let is_completing = is_scanned && !is_complete;
                 keys.extend(scan.take_keys(ROUND_KEY_COUNT)?);
                 let reception = stale_keys.try_recv().map(|stale_keys| keys.extend(stale_keys));
-                self.import_keys(node, &keys, &mut feed, &mut reader, &mut sender, &mut floors)?;
-                if self.options.resume && !is_scanned {
-                    floors.schedule_raise(keys.iter().map(|key| get_slot(key)));
-                }
-                floors.finish_round();
+                self.import_keys(node, &keys, &mut feed, &mut reader, &mut sender)?;
                 progress.inc(keys.len() as u64);
                 is_scanned = scan.is_finished() && reception == Err(TryRecvError::Disconnected);
-                floors.is_scanning = !is_scanned;
-                if is_completing {
-                    floors.raise_pending_floors()?;
-                } else if !is_last_round {
-                    floors.poll_pending_floors()?;
-                }
                 // A failed search sets `is_stopping` before it disconnects.
                 if is_completing && !is_stopping.load(Ordering::SeqCst) {
                     is_complete = true;
@@ -185,10 +198,7 @@ impl<'a> Migration<'a> {
             let mut results = run_in_parallel(inputs, |(node, feed, stale_keys)| {
                 let result = self.target.create_sender().and_then(|sender| {
                     let owners = sender.owners.clone();
-                    let result = std::thread::scope(|scope| {
-                        let floors = FloorScheduler::new(scope, &owners)?;
-                        copy_node(node, feed, stale_keys, sender, floors)
-                    });
+                    let result = copy_node(node, feed, stale_keys, sender);
                     self.later_nodes
                         .lock()
                         .expect("no thread panics")
@@ -206,13 +216,7 @@ impl<'a> Migration<'a> {
             .into_iter()
             .filter_map(Result::err)
             .min_by_key(|error| error.is::<StoppedEarly>());
-        let needs_floor = self.needs_floor.load(Ordering::SeqCst);
-        let floor_result = if needs_floor { self.raise_final_floors() } else { Ok(()) };
-        if let (Some(_), Err(floor_error)) = (&error, &floor_result) {
-            eprintln!("warning: the ledger's floor was not raised at the exit: {floor_error:#}");
-        }
-        let result = error.map_or(floor_result, Err);
-        result.context("the copy is incomplete; repeat the command with --resume")
+        error.map_or(Ok(()), Err)
     }
 
     fn rediscover_target(&self) -> Result<Server<'a>> {
@@ -220,21 +224,6 @@ impl<'a> Migration<'a> {
         let mut nodes = self.target.list_nodes();
         nodes.extend(later_nodes.iter().map(String::as_str));
         self.target.rediscover_from(nodes)
-    }
-
-    /// Returns once the cluster accepts the current time as a source time, as that of an export.
-    fn raise_final_floors(&self) -> Result<()> {
-        let sender = self.rediscover_target()?.create_sender()?;
-        let (earliest_ms, remaining_time) = floor::raise_floors(&sender.owners)?;
-        let earliest_time = chrono::DateTime::from_timestamp_millis(earliest_ms as i64)
-            .context("the ledger's floor is no valid time")?
-            .to_rfc3339_opts(chrono::SecondsFormat::Millis, true);
-        eprintln!(
-            "The ledger may lack deletes of the source. An import now needs a --source-time from \
-             {earliest_time}, or --accept-lost-deletes."
-        );
-        std::thread::sleep(remaining_time.min(MAX_FLOOR_WAIT));
-        Ok(())
     }
 
     /// Fails if the source has keys outside database 0, which the copy and the comparison would omit.
@@ -413,7 +402,6 @@ impl<'a> Migration<'a> {
         feed: &mut ChangeFeed<'_>,
         reader: &mut RowReader<'_>,
         sender: &mut Sender<'_>,
-        floors: &mut FloorScheduler<'_, '_>,
     ) -> Result<()> {
         if keys.is_empty() {
             return Ok(());
@@ -423,27 +411,29 @@ impl<'a> Migration<'a> {
         let mut builder =
             ChunkBuilder::new(ImportId::new(clock.get_unix_ms()), Vec::new(), None, chunk_sender);
         builder.start_file(0, 0, self.options.source_time_ms.unwrap_or(0));
-        let (mirror_id, trusts_source) =
-            (self.topology.get_mirror_id(node), self.options.trust_source);
-        let ambiguous_slots = &Mutex::new(BTreeSet::new());
+        let mirror = Mirror {
+            source_id: self.topology.get_mirror_id(node),
+            run_id: self.run_id,
+            trusts_source: self.options.trust_source,
+        };
         std::thread::scope(|scope| {
             let reading = scope.spawn(move || {
                 let mut add_row = |key: &[u8], row: Row, removals: Removals| {
                     if removals.is_ambiguous {
-                        ambiguous_slots.lock().expect("no thread panics").insert(get_slot(key));
+                        self.needs_floor.store(true, Ordering::SeqCst);
                     }
                     if let Content::Unsupported(_) = row.content {
                         builder.add_bad_row(0, "its type is not supported")?;
                     }
                     if removals.is_evicted || removals.is_recreated {
-                        builder.set_mirror(mirror_id, trusts_source, MirroredDeletes::LastingData);
+                        builder.set_mirror(mirror, MirroredDeletes::LastingData);
                         builder.add_row(
                             0,
                             &create_removal(key, removals.is_recreated),
                             WriteMode::Replace,
                         )?;
                     }
-                    builder.set_mirror(mirror_id, trusts_source, removals.deletes);
+                    builder.set_mirror(mirror, removals.deletes);
                     builder.add_row(0, &convert_row(key, &row, clock), WriteMode::Replace)
                 };
                 for keys in Vec::from_iter(keys).chunks(PIPELINE_KEY_COUNT) {
@@ -455,12 +445,6 @@ impl<'a> Migration<'a> {
                 builder.finish_chunk()
             });
             for chunk in chunks {
-                // The process can be killed as soon as a row has applied.
-                let slots = std::mem::take(&mut *ambiguous_slots.lock().expect("no thread panics"));
-                if !slots.is_empty() {
-                    self.needs_floor.store(true, Ordering::SeqCst);
-                    floors.raise_slot_floors(slots)?;
-                }
                 let mut summary = ImportSummary::default();
                 let refused_rows = sender.send_chunk(&chunk, &mut summary, None)?;
                 ensure!(

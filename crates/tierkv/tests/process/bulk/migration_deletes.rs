@@ -4,25 +4,28 @@ use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::mpsc::{Sender, channel};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rustix::process::Signal;
-use serde_json::json;
 use tierkv_testkit::client::Reply;
 use tierkv_testkit::valkey::Valkey;
 
 use super::migration::start_migration;
 use super::{Fixture, connect, read_hash};
-use crate::harness::{Cluster, Process, WAIT_TIMEOUT, create_command, wait_until};
+use crate::harness::{Process, WAIT_TIMEOUT, create_command, wait_until};
 
-fn run_commands(source: &Valkey, commands: &[&str]) {
+pub(super) fn run_commands(source: &Valkey, commands: &[&str]) {
     for command in commands {
         assert!(!matches!(source.execute(command), Reply::Error(_)), "{command}");
     }
 }
 
 /// Ends `migration`, which reads no key between the changes of `change_source`.
-fn finish_migration(fixture: &Fixture, mut migration: Process, change_source: impl FnOnce()) {
+pub(super) fn finish_migration(
+    fixture: &Fixture,
+    mut migration: Process,
+    change_source: impl FnOnce(),
+) {
     migration.send_signal(Signal::STOP);
     change_source();
     migration.send_signal(Signal::CONT);
@@ -362,7 +365,7 @@ fn killed_resume_refuses_older_imports_but_no_later_migration() {
     fixture.assert_hash("erased", "");
 }
 
-fn fetch_time_ms(fixture: &Fixture) -> u64 {
+pub(super) fn fetch_time_ms(fixture: &Fixture) -> u64 {
     let (seconds, microseconds): (u64, u64) =
         redis::from_redis_value(fixture.run_command("TIME")).unwrap();
     seconds * 1000 + microseconds / 1000
@@ -392,143 +395,17 @@ fn ambiguous_removal_refuses_imports_from_before_the_cutover() {
     }
 }
 
-/// Returns whether the floor refuses a row of `key` from `time_ms`. The row has expired, so it writes nothing.
-fn is_below_floor(fixture: &Fixture, time_ms: u64) -> bool {
-    let mut import = redis::cmd("IMPORT");
-    import.arg(("key", time_ms, "PXAT", 1, "STRING", ""));
-    let result = import.exec(&mut connect(&fixture.cluster));
-    result.inspect_err(|error| assert_eq!(error.code(), Some("LOSTDELETES"))).is_err()
-}
-
-/// Returns a migration that has applied an ambiguous event, and a source time above its floor.
-fn start_migration_with_floor(fixture: &Fixture, source: &Valkey) -> (Process, u64) {
-    run_commands(source, &["HSET key a 1 b 2 c 3"]);
-    let migration = fixture.start_migration(source, &[]);
-    run_commands(source, &["HDEL key c"]);
-    wait_until("the HDEL", || read_hash(&mut connect(&fixture.cluster), "key") == "a=1 b=2");
-    wait_until("the floor rises", || is_below_floor(fixture, 0));
-    (migration, wait_for_accepted_time(fixture))
-}
-
-fn wait_for_accepted_time(fixture: &Fixture) -> u64 {
-    wait_until("the floor has passed", || !is_below_floor(fixture, fetch_time_ms(fixture)));
-    fetch_time_ms(fixture)
-}
-
-/// Deletes field `a` of `key` and writes it again, which adds no ledger entry.
-fn run_hidden_delete(source: &Valkey) {
-    let mut client = redis::Client::open(format!("redis://{}", source.address)).unwrap();
-    let mut writes = redis::pipe();
-    writes.atomic().cmd("HPEXPIRE").arg(("key", 0, "FIELDS", 1, "a"));
-    writes.hset("key", "a", 3).exec(&mut client).unwrap();
-}
-
-/// Returns once the row of a hidden delete is queued. It applies when the store's faults are cleared.
-fn queue_hidden_delete(fixture: &Fixture, source: &Valkey) {
-    let is_queue_empty = || fixture.cluster.sum_statistic("/engine/queue_bytes") == 0;
-    wait_until("the queue is empty", is_queue_empty);
-    let fault = json!({"fault": "unavailable", "methods": ["PUT"], "key_contains": "/log/"});
-    fixture.cluster.store.set_faults(json!([fault]));
-    run_hidden_delete(source);
-    wait_until("the row is queued", || !is_queue_empty());
-}
-
 #[test]
 #[ignore = "needs valkey-server on PATH"]
-fn floor_covers_a_later_hidden_delete_before_its_row_applies() {
+fn ambiguous_event_delays_no_read_of_a_deleted_state() {
     let (source, fixture) = (Valkey::start(&[]), Fixture::start());
-    let (migration, time_ms) = start_migration_with_floor(&fixture, &source);
-    queue_hidden_delete(&fixture, &source);
-    drop(migration);
-    fixture.cluster.store.set_faults(json!([]));
-    wait_until("the row", || read_hash(&mut connect(&fixture.cluster), "key") == "a=3 b=2");
-    assert!(is_below_floor(&fixture, time_ms));
-}
-
-#[test]
-#[ignore = "needs valkey-server on PATH"]
-fn floor_rises_again_above_a_copy_that_precedes_the_row_of_a_hidden_delete() {
-    let (source, fixture) = (Valkey::start(&[]), Fixture::start());
-    let _migration = start_migration_with_floor(&fixture, &source);
-    queue_hidden_delete(&fixture, &source);
-    // The raise before the row refuses the source times of up to max_clock_skew + 1 s later.
-    std::thread::sleep(Duration::from_secs(3));
-    let time_ms = fetch_time_ms(&fixture);
-    fixture.cluster.store.set_faults(json!([]));
-    wait_until("the row", || read_hash(&mut connect(&fixture.cluster), "key") == "a=3 b=2");
-    wait_until("the second raise", || is_below_floor(&fixture, time_ms));
-}
-
-#[test]
-#[ignore = "needs valkey-server on PATH"]
-fn failed_migration_raises_and_prints_the_floor() {
-    let (source, fixture) = (Valkey::start(&[]), Fixture::start());
-    let (mut migration, time_ms) = start_migration_with_floor(&fixture, &source);
-    migration.send_signal(Signal::STOP);
-    run_hidden_delete(&source);
-    run_commands(&source, &["CLIENT KILL TYPE pubsub"]);
-    migration.send_signal(Signal::CONT);
-    fixture.assert_cutover_fails(migration, "An import now needs a --source-time");
-    assert!(is_below_floor(&fixture, time_ms));
-}
-
-/// Returns a migration that has raised all 100 floors, and the earliest time of its next raise.
-fn start_rate_limited_migration(source: &Valkey) -> (Fixture, Process, Instant) {
-    let cluster = Cluster::start(1, 100, "");
-    let fixture = Fixture { cluster, directory: tempfile::tempdir().unwrap() };
-    run_commands(source, &["HSET key a 1 b 2 c 3", "HSET reduced a 1 b 2"]);
-    let migration = fixture.start_migration(source, &[]);
-    let mut client = redis::Client::open(format!("redis://{}", source.address)).unwrap();
-    let (mut writes, start_time) = (redis::pipe(), Instant::now());
-    for index in 0..1000 {
-        writes.set(index, 1).expire(index, 0);
-    }
-    writes.atomic().hdel("key", "c").exec(&mut client).unwrap();
-    wait_until("the HDEL", || read_hash(&mut connect(&fixture.cluster), "key") == "a=1 b=2");
-    (fixture, migration, start_time + Duration::from_secs(5))
-}
-
-#[test]
-#[ignore = "needs valkey-server on PATH"]
-fn rate_limit_of_the_floor_delays_no_read_of_a_deleted_state() {
-    let source = Valkey::start(&[]);
-    let (fixture, migration, _) = start_rate_limited_migration(&source);
+    run_commands(&source, &["HSET key a 1 b 2", "HSET reduced a 1 b 2"]);
+    let migration = fixture.start_migration(&source, &[]);
     run_commands(&source, &["HPEXPIRE key 0 FIELDS 1 a", "HDEL reduced a", "HSET unrelated a 1"]);
     wait_until("a later key", || read_hash(&mut connect(&fixture.cluster), "unrelated") == "a=1");
     run_commands(&source, &["HSET key a 3", "HSET reduced a 3"]);
     finish_migration(&fixture, migration, || {});
     assert_older_import(&fixture, &[("key", "a=3 b=old"), ("reduced", "a=3 b=old")]);
-}
-
-#[test]
-#[ignore = "needs valkey-server on PATH"]
-fn rate_limit_of_the_floor_defers_a_raise_and_loses_none() {
-    let source = Valkey::start(&[]);
-    let (fixture, _migration, next_raise_time) = start_rate_limited_migration(&source);
-    // Only the second hidden delete needs a raise that no earlier row has scheduled.
-    for _ in 0..2 {
-        let time_ms = wait_for_accepted_time(&fixture);
-        run_hidden_delete(&source);
-        wait_until("the deferred raise", || is_below_floor(&fixture, time_ms));
-        assert!(Instant::now() >= next_raise_time);
-    }
-}
-
-/// Known issue: journal/bugs/migration-floor-misses-later-deletes.md
-#[test]
-#[ignore = "needs valkey-server on PATH"]
-#[should_panic(expected = "the floor misses an applied row")]
-fn floor_covers_a_hidden_delete_after_a_kill_during_the_rate_limit() {
-    // On a slow machine, the rate limit can end before the kill.
-    for _ in 0..3 {
-        let source = Valkey::start(&[]);
-        let (fixture, migration, _) = start_rate_limited_migration(&source);
-        let time_ms = wait_for_accepted_time(&fixture);
-        run_hidden_delete(&source);
-        wait_until("the row", || read_hash(&mut connect(&fixture.cluster), "key") == "a=3 b=2");
-        drop(migration);
-        assert!(is_below_floor(&fixture, time_ms), "the floor misses an applied row");
-    }
 }
 
 #[test]

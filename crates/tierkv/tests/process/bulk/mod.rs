@@ -9,6 +9,7 @@ mod large_transactions;
 mod migration;
 mod migration_deletes;
 mod migration_earlier_nodes;
+mod migration_floor;
 mod migration_guards;
 mod parquet_files;
 mod resuming;
