@@ -35,6 +35,9 @@ pub struct IngestInfo {
     /// `erasure_deadline / 16` at the start. No builder uploads for longer. Earlier releases omit it.
     #[prost(uint64, optional, tag = "20")]
     pub lifetime_ms: Option<u64>,
+    /// The entries of ERASE drop nothing. A writer that omits it only makes more entries apply.
+    #[prost(bool, tag = "21")]
+    pub restores_erased: bool,
 }
 
 impl IngestInfo {

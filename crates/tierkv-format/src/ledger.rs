@@ -211,6 +211,11 @@ impl LedgerEntry {
         self.visible_ms.unwrap_or(u64::MAX)
     }
 
+    /// Returns whether this is the entry of an ERASE that applies to a source of any time (L10).
+    pub fn applies_to_newer_sources(self) -> bool {
+        self.receipt_ms.is_some() && !self.is_unblocked
+    }
+
     /// Returns whether this is the entry of a write that no import needs.
     pub fn is_obsolete_write(self, key: Key<'_>, retention: Retention) -> bool {
         Deletion::Write.is_kind_of(key) && self.batch < retention.first_tracked_batch

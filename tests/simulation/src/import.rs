@@ -71,13 +71,19 @@ impl ImportClient {
             if random.draw_flag(0.6) {
                 self.client.send_command(row.tag, &row.format_import()).await;
             }
-            if self.delete_row(&row).await {
-                deleted_rows.push(row);
+            let deletion = self.format_deletion(&row);
+            if self.send_write(row.tag, &deletion).await {
+                deleted_rows.push((row, deletion.starts_with("ERASE")));
             }
             sleep(self.client.random.draw_duration(10, 500)).await;
             if !deleted_rows.is_empty() {
                 let index = self.client.random.draw(0..deleted_rows.len());
-                self.import_deleted_row(&deleted_rows[index]).await;
+                let row = match &deleted_rows[index] {
+                    // An ERASE also applies to a newer source.
+                    (row, true) => row.copy_again(&self.client.world),
+                    (row, false) => row.clone(),
+                };
+                self.import_deleted_row(&row).await;
             }
         }
     }
@@ -96,7 +102,12 @@ impl ImportClient {
     /// Returns whether the deletion was acknowledged.
     pub async fn delete_row(&mut self, row: &CopiedRow) -> bool {
         let command = self.format_deletion(row);
-        !matches!(self.client.send_command(row.tag, &command).await, Some(Reply::Error(_)) | None)
+        self.send_write(row.tag, &command).await
+    }
+
+    /// Returns whether `command` was acknowledged.
+    async fn send_write(&mut self, tag: u64, command: &str) -> bool {
+        !matches!(self.client.send_command(tag, command).await, Some(Reply::Error(_)) | None)
     }
 
     pub async fn import_deleted_row(&mut self, row: &CopiedRow) {

@@ -85,6 +85,13 @@ pub struct ImportOptions {
     /// Import rows that a later FLUSHALL removed. Keys and fields that were deleted otherwise stay deleted
     #[arg(long)]
     pub(super) undo_flushall: bool,
+    /// Import the rows of keys that ERASE has removed, which undoes their erasure [default: drop them,
+    /// whatever the source time]
+    #[arg(long)]
+    pub(super) restore_erased: bool,
+    /// Exit with status 1 if more than this share of the rows is dropped as deleted, erased or expired
+    #[arg(long, value_name = "PERCENT", default_value_t = 50, value_parser = clap::value_parser!(u8).range(..=100))]
+    pub max_dropped_percent: u8,
     /// Also replace what clients write while the import runs [default: withhold and report such rows]
     #[arg(long)]
     pub(super) replace_concurrent_writes: bool,
@@ -135,6 +142,7 @@ impl ImportOptions {
         let keywords = [
             self.accept_lost_deletes.then_some("ACCEPTLOST"),
             self.undo_flushall.then_some("IGNOREFLUSH"),
+            self.restore_erased.then_some("RESTOREERASED"),
         ];
         keywords.into_iter().flatten().map(str::as_bytes).collect()
     }

@@ -131,6 +131,7 @@ impl ImportState {
                 &options.mapping,
                 bulk.is_none().then(|| options.list_filter_keywords()),
                 options.replace_concurrent_writes,
+                options.restore_erased,
                 bulk,
             )),
             location_fingerprint: String::new(),

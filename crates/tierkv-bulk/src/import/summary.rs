@@ -70,7 +70,7 @@ impl ImportSummary {
         self.deleted_row_count + self.deleted_field_count
     }
 
-    pub fn check_success(&self) -> Result<()> {
+    pub fn check_success(&self, max_dropped_percent: u8) -> Result<()> {
         ensure!(
             self.flushed_row_count == 0,
             "a FLUSHALL after the source time dropped {} rows; if the data is newer than the \
@@ -96,6 +96,14 @@ impl ImportSummary {
             self.unknown_row_count == 0,
             "the results of {} rows from before the interruption are no longer known; run the import again",
             self.unknown_row_count
+        );
+        let dropped_count = self.deleted_row_count + self.expired_row_count;
+        let total_count = self.row_count + dropped_count;
+        ensure!(
+            100 * dropped_count <= u64::from(max_dropped_percent) * total_count,
+            "{dropped_count} of {total_count} rows were dropped as deleted, erased or expired, which exceeds \
+             --max-dropped-percent {max_dropped_percent}; if the data is newer than the deletes, pass its \
+             --source-time. An erased key also needs TIERKV UNBLOCK, or --restore-erased"
         );
         Ok(())
     }

@@ -72,6 +72,7 @@ pub struct ImportRow<'a> {
     pub job_id: Option<u64>,
     pub accepts_lost_deletes: bool,
     pub ignores_flushall: bool,
+    pub restores_erased: bool,
     pub mirror_id: Option<u64>,
     /// The run of `tierkv migrate` that must be open.
     pub migration_id: Option<u64>,
@@ -151,7 +152,7 @@ impl<'a> ImportRow<'a> {
         let (mut source_id, mut mirrored_deletes) =
             (MIRROR_IDS.start, MirroredDeletes::LastingData);
         let (mut trusts_source, mut branch_id, mut job_id) = (false, 0, None);
-        let mut migration_id = None;
+        let (mut migration_id, mut restores_erased) = (None, false);
         let mode = loop {
             let keyword = take_arguments(&mut rest, 1)?.get(0);
             let is_keyword = |name: &str| keyword.eq_ignore_ascii_case(name.as_bytes());
@@ -165,6 +166,8 @@ impl<'a> ImportRow<'a> {
                 accepts_lost_deletes = true;
             } else if is_keyword("ignoreflush") {
                 ignores_flushall = true;
+            } else if is_keyword("restoreerased") {
+                restores_erased = true;
             } else if is_keyword("mirror") {
                 is_mirror = true;
             } else if is_keyword("sourceid") && is_mirror {
@@ -212,6 +215,7 @@ impl<'a> ImportRow<'a> {
             job_id,
             accepts_lost_deletes,
             ignores_flushall,
+            restores_erased,
             mirror_id: is_mirror.then_some(source_id),
             migration_id,
             trusts_source,

@@ -198,8 +198,8 @@ impl Ledger {
         self.timeline.lock().is_cleared_since(source, cutoff_ms)
     }
 
-    /// Returns whether `record` is an entry that became visible at or after `cutoff_ms`, and that
-    /// `source` does not include. A malformed entry counts as one.
+    /// Returns whether `record` is an entry that `source` does not include, and that became visible at or
+    /// after `cutoff_ms` or is of an ERASE (L10). A malformed entry counts as one.
     pub fn is_deleted_since(
         &self,
         record: tierkv_format::RecordRef<'_>,
@@ -207,12 +207,14 @@ impl Ledger {
         cutoff_ms: u64,
     ) -> bool {
         LedgerEntry::from_record(record).map_or(true, |entry| {
-            entry.is_some_and(|entry| {
-                let timeline = self.timeline.lock();
-                source.lacks_batch(entry.batch)
-                    || (timeline.is_deleted_since(entry, cutoff_ms)
-                        && !(1..=timeline.find_included_batch(source)).contains(&entry.batch))
-            })
+            entry.filter(|entry| entry.receipt_ms.is_none() || !source.restores_erased).is_some_and(
+                |entry| {
+                    let timeline = self.timeline.lock();
+                    source.lacks_batch(entry.batch)
+                        || (timeline.is_deleted_since(entry, cutoff_ms)
+                            && !(1..=timeline.find_included_batch(source)).contains(&entry.batch))
+                },
+            )
         })
     }
 

@@ -26,6 +26,8 @@ pub struct Source {
     pub accepts_lost_deletes: bool,
     /// Undoes a mistaken FLUSHALL. All other deletions still apply.
     pub ignores_flushall: bool,
+    /// Undoes every ERASE. All other deletions still apply.
+    pub restores_erased: bool,
     /// Identifies a live source, whose rows are newer than the deletions that were copied from it.
     pub mirror_id: Option<u64>,
     /// The [`OpenMigration::run_id`] that must be open.
@@ -371,6 +373,11 @@ impl Timeline {
 
     pub fn is_deleted_since(&self, entry: LedgerEntry, cutoff_ms: u64) -> bool {
         match entry.visible_ms {
+            _ if entry.applies_to_newer_sources()
+                && !is_bug_planted("newer_source_passes_erase") =>
+            {
+                true
+            }
             Some(time_ms) => time_ms >= cutoff_ms,
             None => self.is_visible_since(entry.batch, cutoff_ms),
         }

@@ -324,7 +324,7 @@ impl Transaction<'_> {
         let cutoff_ms = match ledger.get_cutoff_ms(source, self.time.get_bounds().latest_ms) {
             Ok(cutoff_ms) => cutoff_ms,
             Err(error) => {
-                self.deletions.source_error = Some(error);
+                self.deletions.source_error.get_or_insert(error);
                 return RowFilter::Refused;
             }
         };

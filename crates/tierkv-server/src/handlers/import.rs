@@ -20,6 +20,7 @@ fn get_source(row: &ImportRow<'_>) -> Source {
         time_ms: row.source_ms,
         accepts_lost_deletes: row.accepts_lost_deletes,
         ignores_flushall: row.ignores_flushall,
+        restores_erased: row.restores_erased,
         mirror_id: row.mirror_id,
         migration_id: row.migration_id,
         // A removal restores nothing.
@@ -62,13 +63,15 @@ fn import_row(
 ) -> Result<ImportOutcome, CommandError> {
     let row = ImportRow::parse(arguments)?;
     let key = keyspace.hasher.hash_key(row.key);
-    let filter = keyspace.transaction.filter_row(key, get_source(&row), row.list_fields());
     let is_written =
         row.job_id.is_some_and(|job_id| keyspace.transaction.is_written_during_import(key, job_id));
     let may_have_expired = is_written
         && row
             .job_id
             .is_some_and(|job_id| keyspace.transaction.may_have_expired_during_import(key, job_id));
+    // The write since the start of the import may be the ERASE.
+    let source = Source { restores_erased: row.restores_erased && !is_written, ..get_source(&row) };
+    let filter = keyspace.transaction.filter_row(key, source, row.list_fields());
     match (filter, row.mirror_id) {
         (RowFilter::Keep { dropped_indexes }, _)
             if is_written

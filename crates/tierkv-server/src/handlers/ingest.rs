@@ -22,7 +22,7 @@ const COMMAND_TIMEOUT: Duration = Duration::from_secs(20);
 /// A COMMIT that is still running replies with its progress after this time.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 const SYNTAX_ERROR: Refusal = Refusal::Fixed(
-    "ERR expected TIERKV INGEST BEGIN namespace job-id source-time-ms [ACCEPTLOST] [IGNOREFLUSH], \
+    "ERR expected TIERKV INGEST BEGIN namespace job-id source-time-ms [ACCEPTLOST] [IGNOREFLUSH] [RESTOREERASED], \
      COMMIT namespace job-id ingest-id object-id length checksum [batch branch-id], ABORT namespace ingest-id, \
      CLOCK namespace, WRITES namespace ingest-id since-us, OPENMIGRATION namespace run-id prefix-digest, \
      CLOSEMIGRATION namespace run-id [RAISEFLOOR], ABORTMIGRATIONS namespace, RAISEFLOOR namespace, \
@@ -45,12 +45,13 @@ enum Step {
 fn parse_step(arguments: Arguments<'_>) -> Option<(NamespaceId, Step)> {
     let parse_number = |index| str::from_utf8(arguments.get(index)).ok()?.parse::<u64>().ok();
     let step = match (&*get_keyword(arguments, 2), arguments.len()) {
-        ("begin", count @ 6..=8) => {
+        ("begin", count @ 6..=9) => {
             let mut source = Source { time_ms: parse_number(5)?, ..Source::default() };
             for index in 6..count {
                 match &*get_keyword(arguments, index) {
                     "acceptlost" => source.accepts_lost_deletes = true,
                     "ignoreflush" => source.ignores_flushall = true,
+                    "restoreerased" => source.restores_erased = true,
                     _ => return None,
                 }
             }

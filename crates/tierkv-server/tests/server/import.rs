@@ -39,7 +39,8 @@ async fn check_deletions(row: &str, deletions: &[&str], reply: &str, read: (&str
             flush_memtables(&node).await;
             client.check_pipeline(&steps).await;
             let later_ms = wait_for_source_time(&mut client).await;
-            assert_eq!(client.call(&format!("IMPORT{key} {later_ms} {row}")).await, ":0");
+            let expected = if deletion.starts_with("ERASE") { reply } else { ":0" };
+            assert_eq!(client.call(&format!("IMPORT{key} {later_ms} {row}")).await, expected);
         }
     }
 }
@@ -443,4 +444,28 @@ async fn row_of_a_tracked_import_adds_fields_until_the_class_of_a_written_ttl_ca
         ("IMPORT {a}early 0 JOB 7 MERGE b 1", ":0"),
     ];
     node.connect().check_pipeline(&steps).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_restoreerased_writes_an_erased_key_and_it_undoes_no_other_deletion() {
+    let node = start_single_node(ServerConfig::default()).await;
+    let mut client = node.connect();
+    client.run_pipeline(&["ERASE erased", "DEL deleted", "ERASE deleted"]).await;
+    let arguments = format!("7 {}", read_uptime_us(&mut client).await);
+    send_to_all_namespaces(&node, &mut client, "TRACK", &arguments).await;
+    client.call("ERASE during").await;
+    let source_ms = wait_for_source_time(&mut client).await;
+    for options in ["ACCEPTLOST IGNOREFLUSH", "JOB 7", "MIRROR TRUSTSOURCE", "BATCH 1000 BRANCH 1"]
+    {
+        let import = format!("IMPORT erased {source_ms} {options} REPLACE a 1");
+        client.check_pipeline(&[(&import, ":-1"), ("EXISTS erased", ":0")]).await;
+    }
+    let steps = [
+        ("IMPORT deleted 0 RESTOREERASED JOB 7 MERGE a 1", ":-1"),
+        ("IMPORT during 0 RESTOREERASED JOB 7 MERGE a 1", ":-1"),
+        ("IMPORT erased 0 RESTOREERASED JOB 7 MERGE a 1", ":0"),
+        ("HSET erased b 2", ":1"),
+        ("HLEN erased", ":2"),
+    ];
+    client.check_pipeline(&steps).await;
 }

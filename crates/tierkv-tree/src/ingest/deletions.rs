@@ -41,7 +41,7 @@ impl Tree {
     /// Returns the index of each of `records` with data whose deletion became visible at or after
     /// `cutoff_ms` or follows `source_batch`, and that data, in index order. `records` are in record order, and `positions` has
     /// [`LedgerKey::compute_row_position`] of each, unless [`Self::may_have_ledger_entries`] is false.
-    /// The deletions through `included_batch` drop nothing.
+    /// An ERASE applies whatever its time (L10). The deletions through `included_batch` drop nothing.
     pub async fn find_deleted_data<'a>(
         &self,
         ledger_key: &LedgerKey,
@@ -52,8 +52,14 @@ impl Tree {
         positions: &[Position],
     ) -> Result<Vec<(usize, DeletedData<'a>)>, VerifyError> {
         let last_earlier_batch = self.ingest.map_or(0, |ingest| ingest.last_batch_before_cutoff);
-        let last_earlier_batch = last_earlier_batch.max(included_batch);
-        let cutoff = Cutoff { time_ms: cutoff_ms, last_earlier_batch, source_batch };
+        let restores_erased = self.ingest.is_some_and(|ingest| ingest.restores_erased);
+        let cutoff = Cutoff {
+            time_ms: cutoff_ms,
+            last_earlier_batch,
+            included_batch,
+            restores_erased,
+            source_batch,
+        };
         let entries = self.load_entries(positions, cutoff).await?;
         if entries.is_empty() || is_bug_planted("ingest_ignores_ledger") {
             return Ok(Vec::new());
@@ -147,19 +153,30 @@ impl Tree {
 pub(super) struct Cutoff {
     time_ms: u64,
     last_earlier_batch: u64,
+    included_batch: u64,
+    restores_erased: bool,
     /// Only the builder knows it, and so may drop more than the owner requires.
     source_batch: Option<u64>,
 }
 
 impl Cutoff {
-    pub const ALL_ENTRIES: Self = Self { time_ms: 0, last_earlier_batch: 0, source_batch: None };
+    pub const ALL_ENTRIES: Self = Self {
+        time_ms: 0,
+        last_earlier_batch: 0,
+        included_batch: 0,
+        restores_erased: false,
+        source_batch: None,
+    };
 }
 
 /// An entry above `last_earlier_batch` without a time counts as recent. So does a record that is
 /// malformed or marked as damaged.
 fn is_recent_entry(record: RecordRef<'_>, cutoff: Cutoff) -> bool {
     match LedgerEntry::from_record(record) {
+        Ok(Some(entry)) if entry.receipt_ms.is_some() && cutoff.restores_erased => false,
         Ok(Some(entry)) if cutoff.source_batch.is_some_and(|batch| entry.batch > batch) => true,
+        Ok(Some(entry)) if entry.batch <= cutoff.included_batch => false,
+        Ok(Some(entry)) if entry.applies_to_newer_sources() => true,
         Ok(Some(entry)) => {
             entry.batch > cutoff.last_earlier_batch
                 && entry.visible_ms.is_none_or(|visible_ms| visible_ms >= cutoff.time_ms)

@@ -128,7 +128,7 @@ pub fn run_import(mut args: ImportArgs, main_time: Instant) -> Result<()> {
         run_warm(&WarmArgs { address: args.address, prefix: prefix.into(), client: args.client })
             .context("the import has finished, but its rows are not warm; run `tierkv warm`")?;
     }
-    summary.check_success()
+    summary.check_success(args.options.max_dropped_percent)
 }
 
 pub fn run_warm(args: &WarmArgs) -> Result<()> {

@@ -194,3 +194,16 @@ fn successor_refuses_imports_while_a_migration_is_open() {
         importer.expect_success(&row.copy_again(&world).format_import()).await;
     });
 }
+
+#[test]
+fn newer_source_restores_no_erased_key_after_a_takeover() {
+    check_rule("newer_source_passes_erase", create_parameters(1), |world| async move {
+        let (stage, mut importer) = (Stage::start(world.clone()).await, ImportClient::new(&world));
+        let row = CopiedRow::new(&world, 0);
+        importer.expect_success(&format!("ERASE {}", row.key)).await;
+        world.kill_node(stage.owner);
+        world.start_node(stage.owner);
+        sleep(8 * SECOND).await;
+        importer.import_deleted_row(&row.copy_again(&world)).await;
+    });
+}

@@ -70,6 +70,7 @@ pub fn ingest_files(
         time_ms: runtime.block_on(sources.read_source_time_ms(options))?,
         accepts_lost_deletes: options.accept_lost_deletes,
         ignores_flushall: options.undo_flushall,
+        restores_erased: options.restore_erased,
         ..Source::default()
     };
     let mut state = ImportState::open(options, &target, Some((bulk.get_shard(), source.time_ms)))?;

@@ -58,6 +58,9 @@ pub struct MigrationOptions {
     /// and written again
     #[arg(long, requires = "resume")]
     trust_source: bool,
+    /// Copy the keys that ERASE has removed in the cluster, which undoes their erasure
+    #[arg(long)]
+    restore_erased: bool,
     /// Keys and fields that were deleted in the cluster since this time are not copied
     /// [default: every delete applies]
     #[arg(long = "source-time", value_name = "TIME", value_parser = parse_unix_ms)]
@@ -408,8 +411,9 @@ impl<'a> Migration<'a> {
         }
         let clock = server::run_with_retries(|| sender.fetch_clock())?;
         let (chunk_sender, chunks) = sync_channel(0);
+        let keywords = Vec::from_iter(self.options.restore_erased.then_some(&b"RESTOREERASED"[..]));
         let mut builder =
-            ChunkBuilder::new(ImportId::new(clock.get_unix_ms()), Vec::new(), None, chunk_sender);
+            ChunkBuilder::new(ImportId::new(clock.get_unix_ms()), keywords, None, chunk_sender);
         builder.start_file(0, 0, self.options.source_time_ms.unwrap_or(0));
         let mirror = Mirror {
             source_id: self.topology.get_mirror_id(node),

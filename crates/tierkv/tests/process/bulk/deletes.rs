@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use super::{Fixture, format_summary};
 use crate::harness::{run_to_success, wait_until};
 
-fn format_source_time(time: SystemTime) -> String {
+pub(super) fn format_source_time(time: SystemTime) -> String {
     format!("--source-time {}", humantime::format_rfc3339_millis(time))
 }
 
@@ -106,15 +106,19 @@ fn source_that_is_newer_than_a_delete_writes_the_key() {
     fixture.write_file("rows.csv", "key,v\na,1\n");
     let before_delete = format_source_time(SystemTime::now());
     fixture.run_command("DEL a");
-    assert_eq!(fixture.run_import("rows.csv"), format_summary(0, 1, 0));
-    assert_eq!(fixture.run_import(&format!("rows.csv {before_delete}")), format_summary(0, 1, 0));
+    let arguments = "rows.csv --max-dropped-percent 100";
+    assert_eq!(fixture.run_import(arguments), format_summary(0, 1, 0));
+    assert_eq!(
+        fixture.run_import(&format!("{arguments} {before_delete}")),
+        format_summary(0, 1, 0)
+    );
     let future = format_source_time(SystemTime::now() + Duration::from_hours(1));
     fixture.assert_import_fails(&format!("rows.csv {future}"), "future");
     fixture.assert_hash("a", "");
 
     wait_until("the delete precedes the source time by max_clock_skew", || {
         let now = format_source_time(SystemTime::now());
-        fixture.run_import(&format!("rows.csv {now}")) == format_summary(1, 0, 0)
+        fixture.run_import(&format!("{arguments} {now}")) == format_summary(1, 0, 0)
     });
     fixture.assert_hash("a", "v=1");
 }
@@ -167,4 +171,25 @@ fn source_below_one_floor_writes_nothing_until_it_is_accepted() {
     fixture.assert_import_fails("rows.csv", "--accept-lost-deletes");
     assert_eq!(fixture.run_command("DBSIZE"), redis::Value::Int(0));
     assert_eq!(fixture.run_import("rows.csv --accept-lost-deletes"), format_summary(60, 0, 0));
+}
+
+#[test]
+fn import_that_drops_over_half_of_its_rows_fails_unless_that_is_accepted() {
+    let fixture = Fixture::start();
+    fixture.write_numbered_rows(4);
+    for (prefix, arguments) in [
+        ("plain:", "rows.csv".into()),
+        ("bulk:", fixture.format_bulk_arguments("rows.csv --replace")),
+    ] {
+        let arguments = format!("{arguments} --key-prefix {prefix}");
+        fixture.run_command(&format!("DEL {prefix}k0"));
+        fixture.run_command(&format!("ERASE {prefix}k1"));
+        assert_eq!(fixture.run_import(&arguments), format_summary(2, 2, 0));
+        fixture.run_command(&format!("DEL {prefix}k2"));
+        fixture.assert_import_fails(&arguments, "3 of 4 rows were dropped");
+        fixture
+            .assert_import_fails(&format!("{arguments} --max-dropped-percent 74"), "3 of 4 rows");
+        let summary = fixture.run_import(&format!("{arguments} --max-dropped-percent 75"));
+        assert_eq!(summary, format_summary(1, 3, 0));
+    }
 }

@@ -38,7 +38,7 @@ pub(super) fn finish_migration(
 fn assert_older_import(fixture: &Fixture, expected_rows: &[(&str, &str)]) {
     let rows = String::from_iter(expected_rows.iter().map(|(key, _)| format!("{key},old,old\n")));
     fixture.write_file("rows.csv", format!("key,a,b\n{rows}"));
-    fixture.run_import("rows.csv --accept-lost-deletes");
+    fixture.run_import("rows.csv --accept-lost-deletes --max-dropped-percent 100");
     let read_row = |key| (key, read_hash(&mut connect(&fixture.cluster), key));
     let actual = Vec::from_iter(expected_rows.iter().map(|(key, _)| read_row(*key)));
     let expected = expected_rows.iter().map(|(key, fields)| (*key, fields.to_string()));

@@ -2,6 +2,7 @@
 
 mod deletes;
 mod directories;
+mod erased_keys;
 mod export_faults;
 mod exports;
 mod ingest;
