@@ -1,9 +1,9 @@
 # A manifest that is lost with its log, or an old one put back over a claim, undoes writes
 
 - ID: K9
-- State: partly fixed
+- State: fixed
 - Found by: the project's own models
-- Test: `former_owner_acknowledges_nothing_if_an_old_manifest_replaces_the_claim` in `crates/tierkv-cluster/tests/cluster/overwritten_claims.rs`, and the expected failure `loss_of_the_newest_log_shows_no_older_value` in `crates/tierkv-admin/tests/admin/lost_stream_logs.rs`
+- Test: `former_owner_acknowledges_nothing_if_an_old_manifest_replaces_the_claim` in `crates/tierkv-cluster/tests/cluster/overwritten_claims.rs`, and `repair_needs_the_loss_accepted_and_then_raises_the_ledger_floor` in `crates/tierkv-admin/tests/admin/accepted_loss.rs`
 
 ## Symptom
 
@@ -19,8 +19,11 @@ No rule can separate two equal buckets, so the first case has no fix; a repair w
 A repair that serves a key of the bucket without that commit serves it in the other too, and the lost commit may have written any key. So only errors for all keys are always right, and that is the refusal.
 The cache directories cannot decide it, because they may be lost too. A third object for each commit would only move the case to the loss of three.
 
+So it is data loss that the operator accepts, like a rollback, and the option is named `--accept-lost-writes`. What could be fixed is what followed it: the ledger claimed to be complete without the lost deletes.
+The repair now discards its floor, and resets the erased time. The receipt of a lost `ERASE` finds no entry, and gets `NOTERASED`.
+
 The second is fixed by [rule M4](minio-ignores-conditional-put.md).
 
 ## Cost
 
-That of M4.
+That of M4. After such a repair an earlier export needs `--accept-lost-deletes`, even if only a manifest object was lost.

@@ -116,7 +116,10 @@ impl Admin {
         plan.continuation.following.append_to(&mut manifest);
         if plan.is_rollback(options) {
             add_attachments(&mut manifest, streams_with_data);
-            // A copy that does not mirror deletions has every object that erasure has deleted.
+        }
+        if plan.may_undo_commits(options) {
+            // A copy that does not mirror deletions has every object that erasure has deleted, and a
+            // cache may hold a value that an undone commit wrote to an erased key.
             manifest.erased_before_ms = 0;
         }
         // Any number of batches may be lost with a stream. Their keys are all uncertain.
@@ -141,7 +144,7 @@ impl Admin {
         }
         // The repaired runs need another erasure merge, and may lack entries of the deletion ledger.
         manifest.erasure_progress = None;
-        if options.accepts_rollback || options.drops_damaged {
+        if plan.may_undo_commits(options) || options.drops_damaged {
             manifest.ledger.iter_mut().for_each(|ledger| ledger.floor_ms = None);
         }
         let mut ranges = manifest.tree.runs.iter().flat_map(|run| &run.damage);

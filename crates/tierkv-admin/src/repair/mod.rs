@@ -15,7 +15,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use tierkv_engine::{ClusterSettings, LogReread, MAX_CLOCK_LEAD_MS, reread_source_logs};
 use tierkv_format::id::get_manifest_key;
@@ -36,6 +36,9 @@ use crate::verify::{NAMESPACE_CONCURRENCY, Verification};
 /// A plan that gives data up is made this many more times, and must stay the same.
 const CONFIRMATION_COUNT: usize = 2;
 const CONFIRMATION_DELAY: Duration = Duration::from_secs(1);
+const ACCEPTED_LOSS_STEP: &str = "accept that its last writes may be LOST, and keys that they deleted may \
+    RETURN: repeat the last deletes and erasures. Earlier exports then need --accept-lost-deletes, and \
+    receipts are pending until the next erasure cycle";
 
 #[derive(Clone, Debug, Default)]
 pub struct RepairOptions {
@@ -45,7 +48,7 @@ pub struct RepairOptions {
     pub drops_damaged: bool,
     /// Makes nodes accept manifests that are older than those they have seen.
     pub accepts_rollback: bool,
-    /// The operator's word that no log segment was lost together with a manifest object.
+    /// Accepts that a commit is undone if its log segment was lost together with a manifest object.
     pub trusts_logs: bool,
     /// Lowers a namespace clock that is in the future.
     pub resets_clock: bool,
@@ -135,10 +138,15 @@ impl NamespacePlan {
             || self.has_lost_stream()
     }
 
+    /// Returns whether the repaired namespace may lack acknowledged commits, and their ledger entries.
+    fn may_undo_commits(&self, options: &RepairOptions) -> bool {
+        self.is_rollback(options) || self.has_lost_commit() || self.is_salvaged
+    }
+
     /// Returns by how much the repair raises the sequence number. A rollback guard may remember a lost
     /// manifest, but with every further swap it would accept an older copy of the bucket.
     fn count_lost_swaps(&self, options: &RepairOptions) -> u64 {
-        if self.is_rollback(options) || self.has_lost_commit() || self.is_salvaged {
+        if self.may_undo_commits(options) {
             return 2;
         }
         let has_following_logs = !self.continuation.following.logs.is_empty();
@@ -206,7 +214,7 @@ impl NamespacePlan {
             let step = format!("{object} follows the newest manifest and is damaged");
             if self.needs_trusted_logs(options) {
                 return vec![format!(
-                    "{step}: the namespace stays unavailable unless you restore it, or --trust-logs gives it up"
+                    "{step}: the namespace stays unavailable unless you restore it, or --accept-lost-writes gives it up"
                 )];
             }
             steps.push(format!("{step}: give up what is unreadable of it"));
@@ -228,7 +236,7 @@ impl NamespacePlan {
             let object = get_manifest_key(self.namespace, index);
             if self.needs_trusted_logs(options) {
                 return vec![format!(
-                    "{object} is lost: the namespace stays unavailable unless --trust-logs rebuilds it. \
+                    "{object} is lost: the namespace stays unavailable unless --accept-lost-writes rebuilds it. \
                      If the newest log segment is lost too, the keys of that commit then show their \
                      PREVIOUS values, and the bucket cannot reveal that"
                 )];
@@ -274,6 +282,8 @@ impl NamespacePlan {
                 "accept manifest {} as current: later writes are LOST and keys deleted later RETURN",
                 base.sequence
             ));
+        } else if self.may_undo_commits(options) {
+            steps.push(ACCEPTED_LOSS_STEP.to_owned());
         }
         if self.streams.is_ahead {
             let lead_ms = self.clock_lead_ms.unwrap_or(MAX_CLOCK_LEAD_MS);
@@ -336,7 +346,9 @@ impl fmt::Display for RepairPlan {
         for (stream, pair) in &self.lost_streams {
             let outcome = match self.options.accepts_lost_logs() {
                 true => "rebuild it",
-                false => "takeovers and erasure that need it wait unless --trust-logs rebuilds it",
+                false => {
+                    "takeovers and erasure that need it wait unless --accept-lost-writes rebuilds it"
+                }
             };
             for (index, _) in pair.list_lost() {
                 writeln!(
@@ -473,18 +485,15 @@ impl Admin {
         Ok(plans)
     }
 
-    /// Fails if rebuilding the streams of `plan` would hide a lost batch of a namespace that it omits.
+    /// Fails if `plan` omits a namespace that may have lost a batch with a stream that it rebuilds.
     async fn check_omitted_namespaces(&self, plan: &RepairPlan) -> Result<()> {
-        let checker = StreamChecker::new(self);
-        let salvager = StreamSalvager::new(self, &checker, &plan.options);
         for namespace in self.select_namespaces(&[])? {
             if plan.namespaces.iter().all(|each| each.namespace != namespace)
                 && let Some(newest) = self.read_manifest_pair(namespace).await?.get_newest()
                 && let Some(attachment) = newest.get_open_attachment()
                 && plan.lost_streams.contains_key(&attachment.stream)
             {
-                ensure!(
-                    salvager.extend_manifest(newest).await?.uncertain.is_none(),
+                bail!(
                     "stream {} may have lost a batch of namespace {namespace}; include that namespace, or omit --namespace",
                     attachment.stream
                 );
@@ -516,7 +525,7 @@ impl Admin {
             streams_with_data,
             namespaces,
         };
-        if !plan.lost_streams.is_empty() {
+        if !plan.lost_streams.is_empty() && plan.options.accepts_lost_logs() {
             self.check_omitted_namespaces(&plan).await?;
         }
         self.check_missing_manifests(&plan).await?;

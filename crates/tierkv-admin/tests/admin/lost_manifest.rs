@@ -198,6 +198,6 @@ async fn loss_of_a_manifest_and_its_log_is_not_repaired_by_default() {
         let plan = admin.plan_repair(options).await.unwrap();
         admin.apply_repair(&plan).await.unwrap();
         assert!(bucket.take_snapshot() == before);
-        assert!(plan.needs_trusted_logs() && plan.to_string().contains("--trust-logs"));
+        assert!(plan.needs_trusted_logs() && plan.to_string().contains("--accept-lost-writes"));
     }
 }

@@ -37,13 +37,6 @@ async fn corrupt_log_affects_only_its_keys_if_its_directory_is_intact() {
     assert_eq!(repair_without_log(2, Some(|length| length - 20)).await, KEY_COUNT);
 }
 
-/// Known issue: journal/bugs/restored-manifest-undoes-writes.md
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = " is not ")]
-async fn loss_of_the_newest_log_shows_no_older_value() {
-    repair_without_log(2, None).await;
-}
-
 #[tokio::test(start_paused = true)]
 async fn repair_of_other_damage_does_not_give_up_a_lost_stream() {
     let (bucket, values, manifests, logs) = create_crashed_bucket().await;

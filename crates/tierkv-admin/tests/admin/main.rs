@@ -1,5 +1,6 @@
 //! The operator tools on buckets that a real engine wrote, read back through a real engine.
 
+mod accepted_loss;
 mod bucket;
 mod clock;
 mod failed_reads;

@@ -56,9 +56,10 @@ pub struct RepairArgs {
     /// Accept a bucket that was restored from an old copy. Keys deleted since then return
     #[arg(long)]
     accept_rollback: bool,
-    /// Rebuild a lost manifest object. If a log segment was lost with it, older values return
-    #[arg(long)]
-    trust_logs: bool,
+    /// Rebuild a lost manifest object. If a log segment was lost with it, that commit is undone: older
+    /// values and deleted keys return
+    #[arg(long, visible_alias = "trust-logs")]
+    accept_lost_writes: bool,
     /// Lower a namespace clock that is in the future. Keys that it expired stay absent
     #[arg(long)]
     reset_clock: bool,
@@ -112,7 +113,7 @@ pub async fn run_repair(args: RepairArgs) -> Result<()> {
         namespaces: args.namespace,
         drops_damaged: args.drop_damaged,
         accepts_rollback: args.accept_rollback,
-        trusts_logs: args.trust_logs,
+        trusts_logs: args.accept_lost_writes,
         resets_clock: args.reset_clock,
     };
     let plan = admin.plan_repair(options).await?;
@@ -135,7 +136,7 @@ pub async fn run_repair(args: RepairArgs) -> Result<()> {
     );
     ensure!(
         !plan.needs_trusted_logs(),
-        "the last commit is unreadable; check that no other log segment was lost, and add --trust-logs"
+        "the last commit is unreadable; restore its objects, or accept that it may be undone with --accept-lost-writes (or --trust-logs)"
     );
     if plan.leaves_damage() {
         print_line(

@@ -70,7 +70,7 @@ fn repair_of_either_manifest_object_shows_no_older_value() {
                 run_to_error(&mut cluster.store.create_command(&["verify"])).contains("damaged")
             );
             let error = run_to_error(&mut cluster.store.create_command(&["repair", "--apply"]));
-            assert!(error.contains("--trust-logs"), "{error}");
+            assert!(error.contains("--accept-lost-writes"), "{error}");
             assert!(run_tool(cluster, "repair --trust-logs --apply").contains(key));
         });
         corrupt_count += fixture.find_corrupt_keys().len();
