@@ -49,6 +49,12 @@ groups:
         annotations:
           summary: >-
             {{ $labels.instance }} has keys in a corrupt or missing segment. Run `tierkv verify`.
+      - alert: TierkvHarmfulLifecycleRule
+        expr: tierkv_store_has_harmful_lifecycle_rule == 1
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            A lifecycle rule of the bucket expires or archives objects. Remove it; the log of {{ $labels.instance }} names it.
       - alert: TierkvObjectUnreadable
         expr: >-
           tierkv_namespace_suspected_objects > 0 or tierkv_namespace_blocked_runs > 0

@@ -10,14 +10,14 @@ use base64::engine::general_purpose::STANDARD as BASE64;
 use hyper::{Method, StatusCode};
 use md5::{Digest, Md5};
 use tierkv_store::{
-    Backend, BackendError, Condition, ListEntry, ListPage, ListStart, Object, ObjectMetadata,
-    RangeReply, Upload,
+    Backend, BackendError, Condition, LifecycleState, ListEntry, ListPage, ListStart, Object,
+    ObjectMetadata, RangeReply, Upload,
 };
 
 use crate::client::{S3Client, S3Request};
 use crate::config::S3Config;
 use crate::error::{SetupError, sanitize_text};
-use crate::reply::{CRC64_HEADER, report_invalid_reply};
+use crate::reply::{CRC64_HEADER, THROTTLING_CODES, report_invalid_reply};
 use crate::xml::{DeleteResult, ListBucketResult, ListedObject, format_delete_request};
 
 /// One bucket and prefix of an S3-compatible store.
@@ -25,13 +25,19 @@ pub struct S3Backend {
     pub(crate) client: S3Client,
     pub(crate) config: S3Config,
     is_versioned: AtomicBool,
+    pub(crate) lifecycle_state: parking_lot::Mutex<LifecycleState>,
 }
 
 impl S3Backend {
     /// Loads the credentials and sends no request to the store. The current runtime renews them.
     pub async fn connect(config: S3Config) -> Result<Self, SetupError> {
         let client = S3Client::new(&config).await?;
-        Ok(Self { client, config, is_versioned: AtomicBool::new(false) })
+        Ok(Self {
+            client,
+            config,
+            is_versioned: AtomicBool::new(false),
+            lifecycle_state: LifecycleState::Unknown.into(),
+        })
     }
 
     pub(crate) fn record_versioning(&self) {
@@ -160,15 +166,24 @@ impl Backend for S3Backend {
         };
         let reply = self.client.send_request(request).await?.require_success()?;
         let result: DeleteResult = reply.parse_xml("DeleteResult")?;
-        if let (None, Some(error)) = (result.deleted.first(), result.error.first()) {
-            let cause = sanitize_text(&format!("cannot delete: {}: {}", error.code, error.message));
-            return Err(match error.code.as_str() {
-                "AccessDenied" => BackendError::Denied(cause),
-                _ => BackendError::Failed(cause),
-            });
-        }
         if result.deleted.iter().any(|object| object.delete_marker) {
             self.record_versioning();
+        }
+        // The retry slows down, and also reports the keys that this request has deleted.
+        if result.error.iter().any(|error| THROTTLING_CODES.contains(&error.code.as_str())) {
+            return Err(BackendError::Throttled);
+        }
+        if let Some(error) = result.error.first() {
+            let cause = sanitize_text(&format!("cannot delete: {}: {}", error.code, error.message));
+            match (result.deleted.is_empty(), error.code.as_str()) {
+                (true, "AccessDenied") => return Err(BackendError::Denied(cause)),
+                (true, _) => return Err(BackendError::Failed(cause)),
+                (false, _) => tracing::warn!(
+                    object_count = result.error.len(),
+                    cause,
+                    "the store kept some objects"
+                ),
+            }
         }
         let deleted_keys =
             result.deleted.iter().filter_map(|object| object.key.strip_prefix(&self.config.prefix));
@@ -185,6 +200,10 @@ impl Backend for S3Backend {
             Some(uri) => format!("{}/{bucket}/{prefix}", uri.to_string().trim_end_matches('/')),
             None => format!("s3://{bucket}/{prefix}"),
         }
+    }
+
+    fn get_lifecycle_state(&self) -> LifecycleState {
+        *self.lifecycle_state.lock()
     }
 
     fn is_versioned(&self) -> bool {

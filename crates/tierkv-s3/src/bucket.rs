@@ -22,8 +22,8 @@ pub struct StoreReport {
     pub warnings: Vec<String>,
 }
 
-/// Refuses a bucket that does not enforce conditional writes or that keeps deleted data, and aborts
-/// incomplete multipart uploads of tierkv's objects. Safe to repeat beside a running cluster.
+/// Refuses a bucket that does not enforce conditional writes, keeps deleted data, or expires or
+/// archives objects. Aborts incomplete multipart uploads of tierkv's objects. Safe to repeat beside a running cluster.
 pub async fn check_store(env: &Env, backend: &Arc<S3Backend>) -> Result<StoreReport, SetupError> {
     let refuse = |feature| {
         Err(SetupError::KeepsDeletedData { bucket: backend.config.bucket.clone(), feature })
@@ -35,6 +35,13 @@ pub async fn check_store(env: &Env, backend: &Arc<S3Backend>) -> Result<StoreRep
         "Enabled" => return refuse("versioning enabled"),
         "Suspended" => return refuse("versioning suspended, which keeps earlier versions"),
         _ => {}
+    }
+    let rule = backend.find_harmful_lifecycle_rule().await;
+    if let Some(rule) = convert_denial(rule, "check lifecycle rules", &mut warnings)? {
+        return Err(SetupError::HarmfulLifecycleRule {
+            bucket: backend.config.bucket.clone(),
+            rule,
+        });
     }
     let upload_proof =
         Store::new(env.clone(), backend.clone(), StoreConfig::default()).probe_backend().await?;
@@ -130,14 +137,13 @@ impl S3Backend {
     /// Returns `Enabled`, `Suspended`, or an empty string if the bucket never had versioning.
     async fn read_versioning_status(&self) -> Result<String, BackendError> {
         let reply = self.send_with_retries(Method::GET, "", &[("versioning", "")]).await?;
-        // A store that ignores the query answers with another document.
-        let unsupported = |_| BackendError::Denied("the store does not implement it".into());
-        let document = reply.require_success()?.parse_xml("VersioningConfiguration");
-        document.map(|VersioningConfiguration { status }| status).map_err(unsupported)
+        let VersioningConfiguration { status } =
+            reply.parse_configuration("VersioningConfiguration")?;
+        Ok(status)
     }
 
     /// Sends a bodiless, idempotent request that is outside the [`Backend`] interface.
-    async fn send_with_retries(
+    pub(crate) async fn send_with_retries(
         &self,
         method: Method,
         key: &str,

@@ -18,6 +18,10 @@ pub enum SetupError {
         "bucket {bucket} has {feature}, so deleted data would remain; create a bucket that never had versioning or Object Lock and use that"
     )]
     KeepsDeletedData { bucket: String, feature: &'static str },
+    #[error(
+        "in bucket {bucket}, {rule}, which would lose data; remove it, or use a prefix that it does not overlap"
+    )]
+    HarmfulLifecycleRule { bucket: String, rule: String },
     #[error(transparent)]
     Probe(#[from] ProbeError),
     #[error(transparent)]

@@ -10,6 +10,7 @@ mod connection_limit;
 mod connector;
 mod credentials;
 mod error;
+mod lifecycle;
 mod pool;
 mod reply;
 mod transfer;

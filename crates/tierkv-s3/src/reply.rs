@@ -14,6 +14,8 @@ use crate::error::{describe_error, sanitize_text};
 use crate::xml::ErrorDocument;
 
 pub(crate) const CRC64_HEADER: &str = "x-amz-checksum-crc64nvme";
+pub(crate) const THROTTLING_CODES: [&str; 4] =
+    ["SlowDown", "SlowDownRead", "SlowDownWrite", "KMS.ThrottlingException"];
 /// The largest object that one PUT can store, so that every uploaded object can be downloaded.
 const MAX_BODY_BYTES: u64 = 5 << 30;
 
@@ -93,6 +95,20 @@ impl Reply {
             .ok_or_else(|| report_invalid_reply(&format!("expected an XML {root_name}")))
     }
 
+    /// Parses a configuration of the bucket. A store that ignores the query answers with another document.
+    pub fn parse_configuration<T: DeserializeOwned>(
+        self,
+        root_name: &str,
+    ) -> Result<T, BackendError> {
+        let unsupported = |_| BackendError::Denied("the store does not implement it".into());
+        self.require_success()?.parse_xml(root_name).map_err(unsupported)
+    }
+
+    pub fn has_error(&self, status: u16, code: &str) -> bool {
+        self.status == status
+            && self.parse_xml("Error").is_ok_and(|error: ErrorDocument| error.code == code)
+    }
+
     pub fn require_success(self) -> Result<Self, BackendError> {
         if self.status.is_success() {
             return Ok(self);
@@ -110,8 +126,7 @@ impl Reply {
             (404, "NoSuchBucket") => deny("the bucket does not exist"),
             (412, _) => BackendError::PreconditionFailed,
             (409, _) => BackendError::Conflict,
-            (429, _)
-            | (_, "SlowDown" | "SlowDownRead" | "SlowDownWrite" | "KMS.ThrottlingException") => {
+            _ if status == 429 || THROTTLING_CODES.contains(&code.as_str()) => {
                 BackendError::Throttled
             }
             (501, _) => deny("the store does not implement the request"),
@@ -124,6 +139,9 @@ impl Reply {
                 _,
                 "InvalidAccessKeyId" | "SignatureDoesNotMatch" | "InvalidToken" | "ExpiredToken",
             ) => deny("the AWS credentials are wrong or expired"),
+            (_, "InvalidObjectState") => {
+                deny("the object is archived; restore it, and remove the bucket's lifecycle rule")
+            }
             (_, "RequestTimeTooSkewed") => deny("this machine's clock is wrong"),
             (301 | 307, _) | (_, "AuthorizationHeaderMalformed") => {
                 let region =

@@ -183,6 +183,19 @@ pub trait Backend: Send + Sync + 'static {
     fn is_versioned(&self) -> bool {
         false
     }
+
+    /// Returns the result of the latest check of the bucket's lifecycle rules. Sends no request.
+    fn get_lifecycle_state(&self) -> LifecycleState {
+        LifecycleState::Safe
+    }
+}
+
+/// Whether a lifecycle rule of the bucket expires or archives the cluster's objects.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LifecycleState {
+    Safe,
+    Harmful,
+    Unknown,
 }
 
 /// The kind of a request.

@@ -29,8 +29,8 @@ mod upload_gate;
 mod verified_read;
 
 pub use backend::{
-    Backend, BackendError, ChecksumAlgorithm, Condition, ETag, ListEntry, ListPage, ListStart,
-    MAX_DELETE_KEY_COUNT, Method, Object, ObjectMetadata, RangeReply, Upload,
+    Backend, BackendError, ChecksumAlgorithm, Condition, ETag, LifecycleState, ListEntry, ListPage,
+    ListStart, MAX_DELETE_KEY_COUNT, Method, Object, ObjectMetadata, RangeReply, Upload,
 };
 pub use clock::{ClockError, ClockSample, STORE_CLOCK_TOLERANCE_MS};
 pub use config::{HedgeConfig, HedgePolicy, Priority, StoreConfig};

@@ -61,6 +61,10 @@ define_statistics! {
         is_throttled: bool => Gauge,
         /// Whether the store counts as unavailable.
         is_breaker_open: bool => Gauge,
+        /// Whether a lifecycle rule of the bucket expires or archives the cluster's objects.
+        has_harmful_lifecycle_rule: bool => Gauge,
+        /// Whether the node could not read the bucket's lifecycle rules.
+        is_lifecycle_unknown: bool => Gauge,
     }
 }
 

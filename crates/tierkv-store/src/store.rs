@@ -7,8 +7,8 @@ use std::time::Duration;
 use tierkv_runtime::Env;
 
 use crate::backend::{
-    Backend, ETag, ListEntry, ListPage, ListStart, MAX_DELETE_KEY_COUNT, Method, Object,
-    ObjectMetadata,
+    Backend, ETag, LifecycleState, ListEntry, ListPage, ListStart, MAX_DELETE_KEY_COUNT, Method,
+    Object, ObjectMetadata,
 };
 use crate::config::{Priority, StoreConfig};
 use crate::error::StoreError;
@@ -215,6 +215,11 @@ impl Store {
     }
 
     pub fn get_statistics(&self) -> StoreStatistics {
-        self.executor.traffic.get_statistics()
+        let lifecycle_state = self.executor.backend.get_lifecycle_state();
+        StoreStatistics {
+            has_harmful_lifecycle_rule: lifecycle_state == LifecycleState::Harmful,
+            is_lifecycle_unknown: lifecycle_state == LifecycleState::Unknown,
+            ..self.executor.traffic.get_statistics()
+        }
     }
 }

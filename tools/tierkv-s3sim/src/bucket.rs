@@ -16,7 +16,8 @@ use crate::object_file::{Identity, ObjectFile, StagedObject, flip_bits};
 use crate::request::Conditions;
 
 const KEY_LOCK_COUNT: usize = 1024;
-const VERSIONING_FILE: &str = ".versioning";
+pub(crate) const VERSIONING_FILE: &str = ".versioning";
+pub(crate) const LIFECYCLE_FILE: &str = ".lifecycle";
 
 pub(crate) struct Bucket {
     pub name: String,
@@ -116,14 +117,18 @@ impl Bucket {
             .map(|key| key.to_string())
     }
 
-    pub fn read_versioning_status(&self) -> io::Result<Option<String>> {
-        let _guard = self.lock_key(VERSIONING_FILE);
-        allow_missing(fs::read_to_string(self.directory.join(VERSIONING_FILE)))
+    pub fn read_configuration(&self, file_name: &str) -> io::Result<Option<String>> {
+        let _guard = self.lock_key(file_name);
+        allow_missing(fs::read_to_string(self.directory.join(file_name)))
     }
 
-    pub fn write_versioning_status(&self, status: &str) -> io::Result<()> {
-        let _guard = self.lock_key(VERSIONING_FILE);
-        fs::write(self.directory.join(VERSIONING_FILE), status)
+    /// `None` removes the configuration.
+    pub fn write_configuration(&self, file_name: &str, content: Option<&[u8]>) -> io::Result<()> {
+        let (_guard, path) = (self.lock_key(file_name), self.directory.join(file_name));
+        match content {
+            Some(content) => fs::write(path, content),
+            None => allow_missing(fs::remove_file(path)).map(drop),
+        }
     }
 }
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use hyper::StatusCode;
 use serde::Deserialize;
 
-use crate::bucket::Bucket;
+use crate::bucket::{Bucket, LIFECYCLE_FILE, VERSIONING_FILE};
 use crate::error::{Result, S3Error};
 use crate::object_file::StagedObject;
 use crate::request::{Conditions, Operation, S3Request, check_key};
@@ -42,6 +42,18 @@ struct DeletedObject {
 #[derive(Deserialize)]
 #[serde(rename_all = "PascalCase")]
 struct Versioning {
+    status: String,
+}
+
+#[derive(Deserialize)]
+struct Lifecycle {
+    #[serde(rename = "Rule")]
+    rules: Vec<LifecycleRule>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct LifecycleRule {
     status: String,
 }
 
@@ -95,10 +107,24 @@ pub(crate) fn apply_request(
         },
         Operation::GetLocation => Ok(Xml::default().into_response("LocationConstraint")),
         Operation::GetVersioning => {
-            let xml = Xml::default().add_optional("Status", bucket.read_versioning_status()?);
+            let xml =
+                Xml::default().add_optional("Status", bucket.read_configuration(VERSIONING_FILE)?);
             Ok(xml.into_response("VersioningConfiguration"))
         }
         Operation::PutVersioning => put_versioning(bucket, &document),
+        Operation::GetLifecycle => match bucket.read_configuration(LIFECYCLE_FILE)? {
+            Some(document) => Ok(create_response(StatusCode::OK, document)),
+            None => Err(S3Error::new(
+                StatusCode::NOT_FOUND,
+                "NoSuchLifecycleConfiguration",
+                "the bucket has no rule",
+            )),
+        },
+        Operation::PutLifecycle => put_lifecycle(bucket, &document),
+        Operation::DeleteLifecycle => {
+            bucket.write_configuration(LIFECYCLE_FILE, None)?;
+            Ok(create_response(StatusCode::NO_CONTENT, ""))
+        }
         Operation::ListBuckets | Operation::PutObject | Operation::UploadPart => {
             unreachable!("{:?} returns above", request.operation)
         }
@@ -158,6 +184,16 @@ fn put_versioning(bucket: &Bucket, document: &[u8]) -> Result<Response> {
     if !["Enabled", "Suspended"].contains(&status.as_str()) {
         return Err(S3Error::bad_request("MalformedXML", "Status must be Enabled or Suspended"));
     }
-    bucket.write_versioning_status(&status)?;
+    bucket.write_configuration(VERSIONING_FILE, Some(status.as_bytes()))?;
+    Ok(create_response(StatusCode::OK, ""))
+}
+
+/// Stores the rules, which are never applied.
+fn put_lifecycle(bucket: &Bucket, document: &[u8]) -> Result<Response> {
+    let Lifecycle { rules } = parse_xml(document)?;
+    if !rules.iter().all(|rule| ["Enabled", "Disabled"].contains(&rule.status.as_str())) {
+        return Err(S3Error::bad_request("MalformedXML", "Status must be Enabled or Disabled"));
+    }
+    bucket.write_configuration(LIFECYCLE_FILE, Some(document))?;
     Ok(create_response(StatusCode::OK, ""))
 }

@@ -15,7 +15,7 @@ use crate::object_file::ObjectFile;
 const MAX_KEY_LENGTH: usize = 1024;
 
 /// Any other parameter selects a subresource such as `acl`, which must not be taken for the object.
-const KNOWN_PARAMETERS: [&str; 24] = [
+const KNOWN_PARAMETERS: [&str; 25] = [
     "AWSAccessKeyId",
     "Expires",
     "Signature",
@@ -25,6 +25,7 @@ const KNOWN_PARAMETERS: [&str; 24] = [
     "encoding-type",
     "fetch-owner",
     "key-marker",
+    "lifecycle",
     "list-type",
     "location",
     "marker",
@@ -51,6 +52,9 @@ pub(crate) enum Operation {
     GetLocation,
     GetVersioning,
     PutVersioning,
+    GetLifecycle,
+    PutLifecycle,
+    DeleteLifecycle,
     ListObjects,
     DeleteObjects,
     GetObject,
@@ -82,11 +86,13 @@ impl Operation {
     pub fn get_class(self) -> RequestClass {
         use Operation::*;
         match self {
-            GetLocation | GetVersioning | GetObject => RequestClass::Get,
+            GetLocation | GetVersioning | GetLifecycle | GetObject => RequestClass::Get,
             HeadBucket | HeadObject => RequestClass::Head,
             ListBuckets | ListObjects | ListUploads | ListParts => RequestClass::List,
-            DeleteBucket | DeleteObjects | DeleteObject | AbortUpload => RequestClass::Delete,
-            CreateBucket | PutVersioning | PutObject | CreateUpload | UploadPart
+            DeleteBucket | DeleteLifecycle | DeleteObjects | DeleteObject | AbortUpload => {
+                RequestClass::Delete
+            }
+            CreateBucket | PutVersioning | PutLifecycle | PutObject | CreateUpload | UploadPart
             | CompleteUpload => RequestClass::Put,
         }
     }
@@ -215,9 +221,10 @@ fn select_operation(
     key: &str,
     query: &BTreeMap<String, String>,
 ) -> Result<Operation> {
-    let subresource = ["uploadId", "uploads", "delete", "versioning", "location", "partNumber"]
-        .into_iter()
-        .find(|name| query.contains_key(*name));
+    let subresource =
+        ["uploadId", "uploads", "delete", "versioning", "lifecycle", "location", "partNumber"]
+            .into_iter()
+            .find(|name| query.contains_key(*name));
     let is_object = !key.is_empty();
     Ok(match (method.as_str(), is_object, subresource) {
         ("GET", false, None) if bucket.is_empty() => Operation::ListBuckets,
@@ -227,6 +234,9 @@ fn select_operation(
         ("GET", false, Some("location")) => Operation::GetLocation,
         ("PUT", false, None) => Operation::CreateBucket,
         ("PUT", false, Some("versioning")) => Operation::PutVersioning,
+        ("GET", false, Some("lifecycle")) => Operation::GetLifecycle,
+        ("PUT", false, Some("lifecycle")) => Operation::PutLifecycle,
+        ("DELETE", false, Some("lifecycle")) => Operation::DeleteLifecycle,
         ("HEAD", false, None) => Operation::HeadBucket,
         ("DELETE", false, None) => Operation::DeleteBucket,
         ("POST", false, Some("delete")) => Operation::DeleteObjects,

@@ -1,6 +1,7 @@
 //! Tests of `S3Backend` against the stand-in, MinIO and scripted servers, all on loopback.
 
 mod credential_chain;
+mod lifecycle;
 mod minio;
 mod mock;
 mod replies;
@@ -69,6 +70,7 @@ async fn check_all_operations(config: S3Config) {
     let (backend, store) = connect_store(config).await;
     let report = check_store(&Env::for_current_runtime(), &backend).await.unwrap();
     assert_eq!(report.upload_proof, UploadProof::Crc64);
+    backend.update_lifecycle_state().await.unwrap();
     assert_eq!(store.list_all("", Priority::Commit).await.unwrap(), []);
     let now_ms = store.read_validated_time_ms().await.unwrap();
 

@@ -57,6 +57,21 @@ async fn deletion_is_reported_per_key() {
 }
 
 #[tokio::test]
+async fn slow_down_for_one_key_throttles_the_deletion() {
+    let body = "<DeleteResult><Deleted><Key>a</Key></Deleted><Error><Key>b</Key><Code>SlowDown</Code></Error></DeleteResult>";
+    let (backend, _) = connect_to_fixed_reply(200, &[], body).await;
+    assert_eq!(backend.delete(&["a", "b"].map(String::from)).await, Err(BackendError::Throttled));
+}
+
+#[tokio::test]
+async fn archived_object_is_not_blamed_on_the_credentials() {
+    let body = "<Error><Code>InvalidObjectState</Code></Error>";
+    let (backend, _) = connect_to_fixed_reply(403, &[], body).await;
+    let message = backend.get("key").await.unwrap_err().to_string();
+    assert!(message.contains("is archived") && !message.contains("credentials"), "{message}");
+}
+
+#[tokio::test]
 async fn delete_marker_reveals_suspended_versioning() {
     let body = "<DeleteResult><Deleted><Key>a</Key><DeleteMarker>true</DeleteMarker><DeleteMarkerVersionId>null</DeleteMarkerVersionId></Deleted></DeleteResult>";
     let (backend, _) = connect_to_fixed_reply(200, &[], body).await;

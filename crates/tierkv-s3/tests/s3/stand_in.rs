@@ -8,7 +8,7 @@ use tierkv_store::{Backend, BackendError, Priority, StoreError};
 use crate::mock::send_request;
 use crate::{check_all_operations, connect_store, create_config, get_check_error};
 
-fn start_stand_in() -> (TempDir, Server, String) {
+pub fn start_stand_in() -> (TempDir, Server, String) {
     let directory = tempfile::tempdir().unwrap();
     let server = Server::start(&Args::for_directory(directory.path())).unwrap();
     let endpoint = server.get_endpoint();

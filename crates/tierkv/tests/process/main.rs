@@ -1,6 +1,7 @@
 //! Tests of the `tierkv` binary as separate processes. `TIERKV_TEST_STORE=minio` selects MinIO.
 
 mod bench;
+mod bucket_rules;
 mod bulk;
 mod configuration;
 mod damage;

@@ -83,10 +83,12 @@ async fn run_node(
     let start_node = async {
         let backend = Arc::new(S3Backend::connect(options.location.create_s3_config()?).await?);
         let checked_backend = backend.clone();
-        env.spawn_detached(
-            TaskClass::Control,
-            async move { checked_backend.detect_versioning().await },
-        );
+        env.spawn_detached(TaskClass::Control, async move {
+            tokio::join!(
+                checked_backend.detect_versioning(),
+                checked_backend.monitor_lifecycle_rules()
+            );
+        });
         let disk = LocalDisk::new(&options.cache_dir, read_method);
         let start = Node::start(env.clone(), node_config, backend, disk, Arc::new(peers));
         anyhow::Ok(env.spawn(TaskClass::Control, start).await?)

@@ -169,6 +169,20 @@ fn list_namespace_notes(entry: &Value) -> impl Iterator<Item = String> {
     notes.into_iter().map(move |note| format!("Namespace {namespace}: {note}."))
 }
 
+fn find_lifecycle_note(report: &Report) -> Option<&'static str> {
+    let is_reported = |name| report.nodes.iter().any(|node| node.statistics["store"][name] == true);
+    if is_reported("has_harmful_lifecycle_rule") {
+        return Some(
+            "A lifecycle rule of the bucket expires or archives the cluster's objects, which loses data. \
+             Remove it now; the nodes' logs name it.",
+        );
+    }
+    is_reported("is_lifecycle_unknown").then_some(
+        "The bucket's lifecycle rules are unknown; the nodes' logs have the cause. They need \
+         s3:GetLifecycleConfiguration.",
+    )
+}
+
 pub fn list_notes(report: &Report) -> Vec<String> {
     let mut notes: Vec<_> = report.nodes.iter().flat_map(list_node_notes).collect();
     let mut namespace_notes = report.namespaces.iter().flat_map(list_namespace_notes);
@@ -176,6 +190,7 @@ pub fn list_notes(report: &Report) -> Vec<String> {
     if let count @ 1.. = namespace_notes.count() {
         notes.push(format!("Further notes on namespaces: {count}. See --json."));
     }
+    notes.extend(find_lifecycle_note(report).map(String::from));
     if report.is_upgrade_pending {
         notes.push(
             "The cluster has an earlier format. Run `tierkv upgrade` once every node runs this \
