@@ -48,6 +48,8 @@ async fn lose_last_commit(is_in_stream: bool) -> LostCommit {
     let mut bucket = Bucket::restore(&bucket.take_snapshot(), 1);
     bucket.erasure_deadline = ERASURE_DEADLINE;
     lost_keys.iter().for_each(|key| assert!(bucket.backend.remove_object(key)));
+    // The clock of the restored bucket starts again, and must pass that of the namespace.
+    sleep(2 * ERASURE_DEADLINE).await;
     LostCommit { bucket, source_ms, lost_receipt, earlier_receipt }
 }
 

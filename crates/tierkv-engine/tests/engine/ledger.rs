@@ -285,7 +285,8 @@ async fn receipt_stays_complete_once_the_delete_of_a_later_value_has_passed_the_
 #[tokio::test(start_paused = true)]
 async fn receipt_is_pending_until_a_later_value_that_a_bulk_import_removed_is_gone() {
     check_receipt_of_rewritten_key(async |node| {
-        let source = Source { time_ms: node.namespace.get_time_ms(), ..Source::default() };
+        let time_ms = node.namespace.get_time_ms();
+        let source = Source { time_ms, restores_erased: true, ..Source::default() };
         let tombstone = Record::new_tombstone(node.hash_key("key"));
         let (request, _) = build_run(node, tombstone, source).await.unwrap();
         node.namespace.commit_ingest(request, Duration::from_secs(60)).await.unwrap();
@@ -296,7 +297,8 @@ async fn receipt_is_pending_until_a_later_value_that_a_bulk_import_removed_is_go
 #[tokio::test(start_paused = true)]
 async fn receipt_is_pending_until_a_later_expired_value_of_a_bulk_import_is_gone() {
     check_receipt_of_rewritten_key(async |node| {
-        let source = Source { time_ms: node.namespace.get_time_ms(), ..Source::default() };
+        let time_ms = node.namespace.get_time_ms();
+        let source = Source { time_ms, restores_erased: true, ..Source::default() };
         let expiry = Expiry { key_ms: Some(source.time_ms + 5000), ..Expiry::NEVER };
         let row = Record::new(node.hash_key("key"), RecordKind::String, expiry, b"MARKER");
         let (request, _) = build_run(node, row, source).await.unwrap();
@@ -503,6 +505,15 @@ async fn deletion_of_many_fields_drops_only_those_fields() {
     );
     let expected = format!("{:?}", RowFilter::Keep { dropped_indexes: vec![0, 2] });
     assert_eq!(get_reply(node.namespace.submit(import)).await.unwrap(), expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn migration_is_refused_while_an_owner_of_the_previous_release_could_drop_it() {
+    const PREVIOUS_FEATURES: FeatureSet = FeatureSet::from_bits(0b11_1111);
+    let node = create_cluster(PREVIOUS_FEATURES).await.take_over().await;
+    let error = node.namespace.open_migration(7, 0).await.unwrap_err();
+    assert!(error.to_string().contains("tierkv upgrade"), "{error}");
+    assert_eq!(filter_row(&node, "key", 0).await.unwrap(), KEEP);
 }
 
 const JOB_ID: u64 = 7;

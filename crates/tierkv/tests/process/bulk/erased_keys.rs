@@ -36,6 +36,21 @@ fn newer_file_restores_an_erased_key_only_on_request() {
 }
 
 #[test]
+fn unblock_admits_only_a_source_that_is_newer_than_the_erase() {
+    for run_import in [Fixture::run_import, Fixture::run_bulk_import] {
+        let fixture = Fixture::start();
+        fixture.write_file("rows.csv", "key,a\nerased,1\nother,1\n");
+        let (older_time, newer_time) =
+            (format_source_time(SystemTime::now()), remove_keys(&fixture));
+        fixture.run_command("TIERKV UNBLOCK erased");
+        for (source_time, expected_fields) in [(older_time, ""), (newer_time, "a=1")] {
+            run_import(&fixture, &format!("rows.csv --replace {source_time}"));
+            fixture.assert_hash("erased", expected_fields);
+        }
+    }
+}
+
+#[test]
 fn newer_export_of_another_cluster_restores_no_erased_key() {
     let (source, target) = (Fixture::start(), Fixture::start());
     source.run_command("HSET erased a 1");
