@@ -3,7 +3,7 @@
 - ID: K2, f-server-1, f-server-2, f-server-3, f-server-4
 - State: partly fixed
 - Found by: the project's fault runs
-- Test: `write_whose_fin_is_lost_does_not_undo_a_delete_with_tls` and `transaction_whose_fin_is_lost_does_not_undo_a_delete` in `crates/tierkv-server/tests/server/delayed_writes.rs`. Expected to fail: `lone_write_whose_fin_is_lost_does_not_undo_a_delete_without_tls` in `hidden_closes.rs`, and `write_whose_close_is_hidden_does_not_undo_a_delete` in `abandoned_writes.rs`
+- Test: `write_whose_fin_is_lost_does_not_undo_a_delete_with_tls` and `transaction_whose_fin_is_lost_does_not_undo_a_delete` in `crates/tierkv-server/tests/server/delayed_writes.rs`. Behind a proxy: `delete_holds.rs` and `tests/clients/test_haproxy.py`. Expected to fail: `lone_write_whose_fin_is_lost_does_not_undo_a_delete_without_tls` in `hidden_closes.rs`, and `write_whose_close_is_hidden_does_not_undo_a_delete` in `abandoned_writes.rs`
 
 ## Symptom
 
@@ -42,7 +42,8 @@ The first byte fixes the type of the reply, so an error must become a close. An 
 Those need only a crash or an outage. The bug needs a client timeout below the 3 s after which a silent connection is reset, or packet loss that outlasts the recommended 5 s.
 `FLUSHALL` and an `EXPIRE` that continues a write get no proof, even with TLS.
 
-Behind a delaying proxy no fix exists without `ONCE`. "Sent, abandoned, `DEL`, forwarded" and "`DEL`, then sent by a waiting client" give the node the same packets, and the proxy acknowledges a probe.
+Behind a proxy, a write that follows a delete [waits 250 ms for its close](../abandoned-writes.md#behind-a-load-balancer) (A8).
+For a later close no fix exists without `ERASE` or `ONCE`. "Sent, abandoned, `DEL`, forwarded" and "`DEL`, then sent by a waiting client" give the node the same packets, and the proxy acknowledges a probe.
 
 ## Cost
 

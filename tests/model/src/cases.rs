@@ -38,6 +38,17 @@ pub fn list_cases() -> Vec<Case> {
             &[CheckBeforeToken, WritePassesToken, ExpiredTokenClears]
         },
     ));
+    cases.extend(list_small_cases("delete holds", crate::delete_holds::DeleteHolds, {
+        use crate::delete_holds::Defect::*;
+        &[
+            NoHold,
+            HoldFromDelete,
+            ReplyDatesItsPipeline,
+            FirstRequestIsNew,
+            IgnorePreviousOwner,
+            UnboundedCloseDelay,
+        ]
+    }));
     cases.extend(list_small_cases("forwarding", crate::forwarding::Forwarding, {
         use crate::forwarding::Defect::*;
         &[

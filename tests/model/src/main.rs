@@ -12,6 +12,7 @@ mod checker;
 mod clock;
 mod coverage;
 mod damage;
+mod delete_holds;
 mod edits;
 mod entry_reads;
 mod erase_blocks;

@@ -1,4 +1,4 @@
-//! Clients that time out, close their connection, and then undo their write on another one (A1-A6).
+//! Clients that time out, close their connection, and then undo their write on another one (A1-A8).
 //!
 //! The history allows an unanswered write to apply at any later time. These clients check the
 //! stronger promise, on keys of their own: the abandoned write does not undo the later one.
@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tierkv_server::Port;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use crate::client::Client;
@@ -20,6 +20,8 @@ use crate::world::{PROGRESS_TIMEOUT, World};
 use crate::{nemesis, recovery, workload};
 
 const CLIENT_COUNT: usize = 2;
+/// The shortest client timeout that A8 covers.
+const MIN_PROXIED_TIMEOUT: Duration = Duration::from_millis(500);
 /// Above the 512 keys that one connection may load at a time.
 const MAX_PIPELINE_LENGTH: usize = 700;
 /// Of a pipeline's rows, the last ones wait longest. This many of them are deleted and checked.
@@ -27,6 +29,10 @@ const DELETED_ROW_COUNT: usize = 3;
 
 fn format_write(name: &str) -> String {
     format!("HSET {name} a 1")
+}
+
+fn format_delete(name: &str) -> String {
+    format!("DEL {name}")
 }
 
 /// Sends `commands` to `process`, and closes the connection after `client_timeout`.
@@ -51,6 +57,8 @@ async fn abandon_commands(
 #[derive(Clone, Copy)]
 enum AbandonedCommand {
     Write,
+    /// A proxy delivers it after the delete, and its close later still.
+    ProxiedWrite,
     Delete,
     Flush,
 }
@@ -78,20 +86,31 @@ impl Rows {
         connection.send_commands(self.list_commands(format_write).iter()).await;
     }
 
+    pub async fn send_deletes(&self, connection: &mut Connection) {
+        connection.send_commands(self.list_commands(format_delete).iter()).await;
+    }
+
     /// Writes the rows through `process`, and closes the connection after `client_timeout`.
     pub async fn abandon_writes(&self, process: &Process, port: Port, client_timeout: Duration) {
         abandon_commands(process, port, client_timeout, &self.list_commands(format_write)).await;
+    }
+
+    /// Delivers the writes as a proxy does whose client has timed out: the close follows after `close_delay`.
+    pub async fn deliver_before_close(&self, mut connection: Connection, close_delay: Duration) {
+        let close_time = Instant::now() + close_delay;
+        let _ = timeout_at(close_time, self.send_writes(&mut connection)).await;
+        sleep_until(close_time).await;
     }
 
     fn get_last_name(&self) -> &str {
         self.names.last().expect("there is a row")
     }
 
-    async fn write_last_row(&self, client: &mut Client) {
+    pub async fn write_last_row(&self, client: &mut Client) {
         self.complete_command(client, &format_write(self.get_last_name())).await;
     }
 
-    async fn check_last_row(&self, client: &mut Client) {
+    pub async fn check_last_row(&self, client: &mut Client) {
         let name = self.get_last_name();
         if self.complete_command(client, &format!("EXISTS {name}")).await == 0 {
             let message = format!("an abandoned write undid HSET {name}");
@@ -168,8 +187,21 @@ async fn run_client(
                     rows.retry_and_delete(&mut client).await;
                     finished.push(rows);
                 }
+                AbandonedCommand::ProxiedWrite => {
+                    let connection = process.connect_to_port(port, 0).map(Connection::new);
+                    sleep(MIN_PROXIED_TIMEOUT + client_timeout).await;
+                    rows.retry_and_delete(&mut client).await;
+                    if let Some(connection) = connection {
+                        let write_timeout = world.parameters.node.server.write_timeout.get();
+                        // The hold lasts for 250 ms, or half of `write_timeout`.
+                        let close_delay =
+                            client.random.draw_duration(1, 240).min(write_timeout * 12 / 25);
+                        rows.deliver_before_close(connection, close_delay).await;
+                    }
+                    finished.push(rows);
+                }
                 AbandonedCommand::Delete => {
-                    let deletes = rows.list_commands(|name| format!("DEL {name}"));
+                    let deletes = rows.list_commands(format_delete);
                     abandon_commands(&process, port, client_timeout, &deletes).await;
                     rows.write_last_row(&mut client).await;
                     finished.push(rows);
@@ -186,11 +218,20 @@ async fn run_client(
 
 /// Runs such clients beside an ordinary one, under the random faults of the world's parameters.
 pub async fn run_abandonment_scenario(world: Arc<World>) {
+    run_clients(world, AbandonedCommand::Write).await;
+}
+
+/// Like [`run_abandonment_scenario`], with writers behind a proxy.
+pub async fn run_proxied_abandonment_scenario(world: Arc<World>) {
+    run_clients(world, AbandonedCommand::ProxiedWrite).await;
+}
+
+async fn run_clients(world: Arc<World>, write: AbandonedCommand) {
     let stop = CancellationToken::new();
     world.start_nodes();
     let ordinary_client = world.spawn(workload::run_client(world.clone(), stop.clone()));
     let start_client = |command| world.spawn(run_client(world.clone(), stop.clone(), command));
-    let writers = [AbandonedCommand::Write; CLIENT_COUNT].map(start_client);
+    let writers = [write; CLIENT_COUNT].map(start_client);
     let deleter = start_client(AbandonedCommand::Delete);
     nemesis::inject_faults(&world, &stop).await;
     recovery::check_service(&world).await;

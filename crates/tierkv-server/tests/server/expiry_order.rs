@@ -366,11 +366,11 @@ async fn read_timeout_of_the_client_bounds_the_wait_for_a_commit() {
 
 #[tokio::test(start_paused = true)]
 async fn expiry_of_a_renewed_key_does_not_expose_part_of_a_multi_key_write() {
-    let fixture = Fixture::start(1 << 20).await;
     for (writes, expected) in [
         (&["PERSIST @a", "DEL @a @b"][..], "*[$null $null]"),
         (&["PERSIST @a", "MSET @a new @b new", "DEL @a"], "*[$null $new]"),
     ] {
+        let fixture = Fixture::start(1 << 20).await;
         fixture.run_pipeline(STEP, &["SET @a old PX 200", "SET @b old"]).await;
         fixture.pause_commits(3 * STEP);
         let (write_replies, read_replies) = tokio::join!(

@@ -25,22 +25,28 @@ async fn deliver_without_fin(node: &Node, port: Port, commands: &[&str], later_w
     sleep(IDLE_TIME).await;
 }
 
-/// Returns a pooled connection, whose next write to `key` counts as overtaken.
-async fn connect_before_delete(node: &Node, port: Port, key: &str) -> Client {
+/// Returns a pooled connection, whose next write to the key of `write` counts as overtaken.
+async fn connect_before_write(node: &Node, port: Port, write: &str) -> Client {
     let client = node.connect_to_port(port);
     sleep(IDLE_TIME).await;
-    node.connect().call(&format!("DEL {key}")).await;
+    node.connect().call(write).await;
     client
 }
 
 /// The closed socket answers the reply to `MULTI` with a reset, which arrives 10 ms later.
 #[tokio::test(start_paused = true)]
 async fn transaction_waits_for_the_acknowledgement_of_its_earlier_replies() {
-    for (bug, expected) in [(None, "$null"), (Some("no_client_proof"), "$old")] {
+    // Behind a delete, A8 alone would stop the transaction.
+    for (later_write, bug, expected) in [
+        ("DEL key", None, "$null"),
+        ("DEL key", Some("no_delete_hold"), "$null"),
+        ("SET key new", None, "$new"),
+        ("SET key new", Some("no_client_proof"), "$old"),
+    ] {
         plant_bug(bug);
         for port in PORTS {
             let node = start_single_node(ServerConfig::default()).await;
-            let mut client = connect_before_delete(&node, port, "key").await;
+            let mut client = connect_before_write(&node, port, later_write).await;
             client.send(&["MULTI", "SET key old", "EXEC"]).await;
             sleep(Duration::from_millis(10)).await;
             drop(client);
@@ -99,7 +105,7 @@ async fn overtaken_write_gets_its_error_in_an_outage_and_delays_no_expiry() {
     for port in PORTS {
         for commands in pipelines {
             let node = start_single_node(ServerConfig::default()).await;
-            let mut client = connect_before_delete(&node, port, "key").await;
+            let mut client = connect_before_write(&node, port, "DEL key").await;
             node.cut_off_store();
             let replies = client.run_pipeline(commands).await;
             assert!(replies.iter().all(|reply| reply.starts_with('-')), "{replies:?}");

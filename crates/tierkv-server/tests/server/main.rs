@@ -9,6 +9,7 @@ mod collisions;
 mod commands;
 mod compatibility;
 mod delayed_writes;
+mod delete_holds;
 mod diagnosis;
 mod draining;
 mod erase_blocks;

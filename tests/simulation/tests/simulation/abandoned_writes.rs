@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tierkv_cluster::NetworkFaults;
 use tierkv_server::Port;
 use tierkv_simulation::abandonment::{
-    Rows, run_abandoned_flush_scenario, run_abandonment_scenario,
+    Rows, run_abandoned_flush_scenario, run_abandonment_scenario, run_proxied_abandonment_scenario,
 };
 use tierkv_simulation::failure::Check;
 use tierkv_simulation::nemesis::FaultKind::*;
@@ -99,6 +99,15 @@ fn random_faults_expose_an_abandoned_delete() {
 }
 
 #[test]
+fn deletes_outlast_abandoned_writes_behind_a_proxy_under_random_faults() {
+    let run_seed = |seed, bug| {
+        run_scenario(seed, draw_parameters(seed), bug, run_proxied_abandonment_scenario)
+    };
+    (0..SEED_COUNT).for_each(|seed| expect_success(seed, &run_seed(seed, None)));
+    check_random_rule("no_delete_hold", run_seed);
+}
+
+#[test]
 fn writes_outlast_abandoned_flushes_under_random_faults() {
     (0..SEED_COUNT).for_each(|seed| expect_success(seed, &run_flush_seed(seed, None)));
     check_random_rule("flush_ignores_close", run_flush_seed);
@@ -171,25 +180,56 @@ fn late_write_reaches_an_owner_that_returned_from_a_partition() {
     check_rule("connections_outlive_failure", create_parameters(3), run::<6>);
 }
 
+/// A8 also stops an abandoned write, so only a delete shows the lack of A3 or A5.
+#[derive(Clone, Copy)]
+enum Abandoned {
+    Write,
+    Delete,
+}
+
+impl Abandoned {
+    async fn send_commands(self, rows: &Rows, connection: &mut Connection) {
+        match self {
+            Self::Write => rows.send_writes(connection).await,
+            Self::Delete => rows.send_deletes(connection).await,
+        }
+    }
+
+    async fn undo_commands(self, rows: &Rows, stage: &mut Stage) {
+        match self {
+            Self::Write => rows.retry_and_delete(&mut stage.client).await,
+            Self::Delete => rows.write_last_row(&mut stage.client).await,
+        }
+    }
+
+    async fn check_undone(self, rows: &Rows, stage: &mut Stage) {
+        match self {
+            Self::Write => rows.check_deleted(&mut stage.client).await,
+            Self::Delete => rows.check_last_row(&mut stage.client).await,
+        }
+    }
+}
+
 /// No node fails: only the client's packets are lost, and its FIN follows the retransmission.
 #[test]
 fn retransmitted_write_reaches_a_healthy_cluster() {
-    async fn run(world: Arc<World>) {
+    async fn run(world: Arc<World>, abandoned: Abandoned) {
         let mut stage = Stage::start(world.clone()).await;
         for (index, port) in [(stage.owner, Port::Cluster), (stage.others[0], Port::Proxy)] {
             let rows = Rows::new(&world, 0, 3);
             let mut connection =
                 Connection::new(world.get_process(index).connect_to_port(port, 0).unwrap());
             sleep(SECOND).await;
-            rows.retry_and_delete(&mut stage.client).await;
+            abandoned.undo_commands(&rows, &mut stage).await;
             sleep(stage.client.random.draw_duration(200, 20_000)).await;
-            rows.send_writes(&mut connection).await;
+            abandoned.send_commands(&rows, &mut connection).await;
             drop(connection);
             sleep(2 * SECOND).await;
-            rows.check_deleted(&mut stage.client).await;
+            abandoned.check_undone(&rows, &mut stage).await;
         }
     }
-    check_rule("no_network_delay", create_parameters(3), run);
+    check_scenario(create_parameters(3), |world| run(world, Abandoned::Write));
+    check_rule("no_network_delay", create_parameters(3), |world| run(world, Abandoned::Delete));
 }
 
 /// The connection stays open, as if a full window hid its close.
@@ -213,23 +253,24 @@ fn write_in_the_socket_of_a_paused_node_expires() {
 /// owner, so the node has no record of it when a planned move gives it the namespace.
 #[test]
 fn held_write_does_not_run_after_a_planned_move() {
-    async fn run(world: Arc<World>) {
+    async fn run(world: Arc<World>, abandoned: Abandoned) {
         let (mut stage, rows) = (Stage::start(world.clone()).await, Rows::new(&world, 0, 1));
         let mut connection = open_connection(&world, stage.others[0]).await;
         let echo = format!("ECHO {}", "x".repeat(1 << 20));
         connection.send_commands(std::iter::repeat_n(&echo, 12)).await;
-        rows.send_writes(&mut connection).await;
+        abandoned.send_commands(&rows, &mut connection).await;
         connection.close_sending_half().await;
-        rows.retry_and_delete(&mut stage.client).await;
+        abandoned.undo_commands(&rows, &mut stage).await;
         world.shut_down_node(stage.owner).await;
         stage.wait_for_successor().await.unwrap();
         drop(connection);
         sleep(2 * SECOND).await;
-        rows.check_deleted(&mut stage.client).await;
+        abandoned.check_undone(&rows, &mut stage).await;
     }
     let mut parameters = create_parameters(2);
     parameters.node.server.write_timeout = (60 * SECOND).into();
-    check_rule("no_conflict_after_move", parameters, run);
+    check_scenario(parameters.clone(), |world| run(world, Abandoned::Write));
+    check_rule("no_conflict_after_move", parameters, |world| run(world, Abandoned::Delete));
 }
 
 #[test]

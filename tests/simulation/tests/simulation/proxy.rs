@@ -140,6 +140,8 @@ fn create_parameters_with_latency() -> Parameters {
 async fn delete_continuously(stage: &Stage, end_time: Instant) {
     let stream = stage.world.get_process(stage.owner).connect(0).unwrap();
     let (mut connection, commands) = (Connection::new(stream), ["DEL key".to_string()]);
+    // A8 would hold the first requests behind the deletes of an earlier call.
+    run_pipeline(&mut connection, &["PING"]).await;
     let mut command_count = 0;
     while Instant::now() < end_time {
         sleep(SECOND / 1000).await;
