@@ -10,6 +10,7 @@ impl Namespace {
     #[inline]
     pub fn prefetch_read_state(&self) {
         prefetch_value(&*self.clock);
+        prefetch_value(&*self.expiry_index);
     }
 
     /// Starts loading the state that a write locks or reads.
@@ -19,7 +20,6 @@ impl Namespace {
         self.index.prefetch_locked_state();
         prefetch_value(&*self.published);
         prefetch_value(&*self.progress);
-        prefetch_value(&*self.expiry_index);
     }
 
     /// Starts loading the memory that a write at `position` changes. It reads what

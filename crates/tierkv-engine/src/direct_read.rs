@@ -53,7 +53,7 @@ impl Namespace {
         let time = self.clock.get_observed_time();
         let visible_batch = self.progress.get_visible_batch();
         if time.is_disputed()
-            || self.expiry_index.may_have_extension(key.position, time.now_ms, visible_batch)
+            || self.expiry_index.may_be_overdue(key.position, time.now_ms, visible_batch)
         {
             return None;
         }

@@ -58,10 +58,13 @@ impl Namespace {
         key: Key<'_>,
         now_ms: u64,
     ) -> Option<Option<RecordRef<'a>>> {
+        if self.may_have_overdue_write(key, now_ms) {
+            return None;
+        }
         self.find_live_record(self.index.read(guard), key, now_ms).filter(|_| self.is_serving())
     }
 
-    /// Like [`Self::read_cached`] for several keys, from one snapshot.
+    /// Like [`Self::read_cached`] for several keys of one slot, from one snapshot.
     #[inline]
     pub fn read_batch<'a, 'k>(
         &'a self,
@@ -69,12 +72,27 @@ impl Namespace {
         keys: impl Iterator<Item = Key<'k>>,
         now_ms: u64,
     ) -> Option<SmallVec<[Option<RecordRef<'a>>; 4]>> {
+        let mut keys = keys.peekable();
+        if keys.peek().is_some_and(|key| self.may_have_overdue_write(*key, now_ms)) {
+            return None;
+        }
         let snapshot = self.index.read(guard);
         // A write in `snapshot` may have found one of the keys expired after `now_ms`.
         let now_ms = now_ms.max(self.get_observed_time_ms());
         let records: Option<_> =
             keys.map(|key| self.find_live_record(snapshot, key, now_ms)).collect();
         records.filter(|_| snapshot.has_current_generation() && self.is_serving())
+    }
+
+    /// Call it before the lookup, since a commit ends the condition.
+    #[inline]
+    fn may_have_overdue_write(&self, key: Key<'_>, now_ms: u64) -> bool {
+        let index = &self.expiry_index;
+        index.may_have_overdue_request(u64::MAX) && {
+            let latest_ms = if self.clock.is_disputed() { u64::MAX } else { now_ms };
+            index.may_have_overdue_request(latest_ms)
+                && index.may_be_overdue(key.position, latest_ms, self.progress.get_visible_batch())
+        }
     }
 
     #[inline]
@@ -147,7 +165,7 @@ impl Namespace {
         Ok(Read::Pending(self.clone().load_sources(view.sources, runs, read).boxed()))
     }
 
-    /// Returns the published state of `keys`, its time, and the writes that its expiries may have to follow.
+    /// Returns the published state of `keys`, its time, and the writes that the read may have to follow.
     fn create_timed_view(
         &self,
         keys: &[Key<'_>],
@@ -156,11 +174,11 @@ impl Namespace {
     ) -> Result<(View, TimeBounds, Option<Box<QueuedWrites>>), ReadError> {
         let initial_batch = self.progress.get_visible_batch();
         let time = self.get_time();
-        let may_have_extension = |key: &Key<'_>| {
-            self.expiry_index.may_have_extension(key.position, time.now_ms, initial_batch)
+        let may_be_overdue = |key: &Key<'_>| {
+            self.expiry_index.may_be_overdue(key.position, time.latest_ms, initial_batch)
         };
         let included_batch = sequence.get_included_batch(keys);
-        if included_batch <= initial_batch && !keys.iter().any(may_have_extension) {
+        if included_batch <= initial_batch && !keys.iter().any(may_be_overdue) {
             let prune = |record: RecordRef<'_>| self.prune_record(record, published_clock_ms);
             let view = self.rows.create_view(keys, prune)?;
             // Such a write may have found one key expired after `time`, and changed another.
@@ -175,6 +193,7 @@ impl Namespace {
             self.writer.list_queued_versions(keys, included_batch)?;
         let may_need_queue = included_batch > initial_batch
             || view.runs.is_some()
+            || queued_keys.iter().any(|key| key.list_overdue_versions().next().is_some())
             || view.list_ram_records().any(|record| record.view().has_expired_data(time.now_ms));
         let queued = last_batch.filter(|_| may_need_queue).map(|last_batch| {
             Box::new(QueuedWrites {

@@ -1,15 +1,16 @@
 //! Iteration in record order, past the caches.
 
+use std::ops::Bound;
 use std::sync::Arc;
 
 use tierkv_format::key::is_request;
-use tierkv_format::{Manifest, NamespaceId, Position, Record, StreamManifest};
+use tierkv_format::{Manifest, NamespaceId, OwnedKey, Position, Record, StreamManifest};
 use tierkv_store::Priority;
 use tierkv_tree::{Tree, TreeContext};
 use tokio::time::Instant;
 
 use crate::clock::TimeBounds;
-use crate::error::{EngineError, ReadError};
+use crate::error::{EngineError, ReadError, TreeError};
 use crate::following_logs::read_head_with_following_logs;
 use crate::log_reader::LogReader;
 use crate::log_replay::read_logged_records;
@@ -28,6 +29,13 @@ pub struct ScanResult {
     pub required_clock_ms: u64,
 }
 
+struct Page {
+    records: Vec<Record>,
+    next: Option<Position>,
+    /// The keys in its range whose queued writes precede an elapsed TTL (R4).
+    overdue_keys: Vec<OwnedKey>,
+}
+
 impl Namespace {
     /// Returns the live records from `cursor` on, reading about `byte_limit` bytes.
     pub async fn scan(
@@ -37,9 +45,13 @@ impl Namespace {
     ) -> Result<ScanResult, ReadError> {
         let TimeBounds { now_ms, latest_ms } = self.get_time();
         let oldest_queued_ms = self.writer.get_oldest_evaluation_ms();
-        let page = self.rows.read_dirty_page(cursor, byte_limit)?;
-        let deadline = Instant::now() + self.engine.config.read_timeout.get();
-        let (records, next) = read_page(page, cursor, byte_limit, Some(deadline)).await?;
+        let Page { mut records, next, mut overdue_keys } =
+            self.read_published_page(cursor, byte_limit, latest_ms).await?;
+        if !overdue_keys.is_empty() {
+            overdue_keys.sort_by(|left, right| left.view().cmp(&right.view()));
+            records.extend(overdue_keys.iter().map(|key| Record::new_tombstone(key.view())));
+            keep_first_versions(&mut records);
+        }
         let mut result = ScanResult { records: Vec::new(), next, required_clock_ms: 0 };
         for record in records {
             let (mut live_record, mut required_clock_ms) = get_live_record(&record, now_ms)?;
@@ -47,6 +59,7 @@ impl Namespace {
             let may_be_extended =
                 oldest_queued_ms.is_some_and(|time_ms| time_ms < required_clock_ms);
             if may_be_extended
+                || overdue_keys.binary_search_by(|key| key.view().cmp(&record.get_key())).is_ok()
                 || (latest_ms > now_ms
                     && live_record.is_some()
                     && get_live_record(&record, latest_ms)?.0.is_none())
@@ -63,6 +76,32 @@ impl Namespace {
             result.required_clock_ms = result.required_clock_ms.max(required_clock_ms);
         }
         Ok(result)
+    }
+
+    async fn read_published_page(
+        &self,
+        cursor: Position,
+        byte_limit: usize,
+        now_ms: u64,
+    ) -> Result<Page, ReadError> {
+        let deadline = Instant::now() + self.engine.config.read_timeout.get();
+        while Instant::now() < deadline {
+            let initial_batch = self.progress.get_visible_batch();
+            let may_be_overdue = self.expiry_index.may_have_overdue_request(now_ms);
+            let page = self.rows.read_dirty_page(cursor, byte_limit)?;
+            let (records, next) = read_page(page, cursor, byte_limit, Some(deadline)).await?;
+            let positions =
+                (Bound::Included(cursor), next.map_or(Bound::Unbounded, Bound::Excluded));
+            let (published_batch, overdue_keys) = match may_be_overdue {
+                true => self.writer.list_overdue_keys(positions, now_ms),
+                false => (initial_batch, Vec::new()),
+            };
+            // Otherwise an overdue write may be in neither `records` nor the queue.
+            if published_batch <= initial_batch {
+                return Ok(Page { records, next, overdue_keys });
+            }
+        }
+        Err(TreeError::Unavailable("commits interrupted the scan until read_timeout".into()).into())
     }
 }
 
@@ -222,8 +261,12 @@ async fn read_page(
     records.retain(|record| {
         !is_request(record.get_position()) && next.is_none_or(|next| record.get_position() < next)
     });
-    // The sort is stable, so the unflushed version of a key stays first.
-    records.sort_by(|left, right| left.get_key().cmp(&right.get_key()));
-    records.dedup_by(|older, newer| older.get_key() == newer.get_key());
+    keep_first_versions(&mut records);
     Ok((records, next))
+}
+
+/// Sorts `records`, and removes each one that follows another of its key.
+fn keep_first_versions(records: &mut Vec<Record>) {
+    records.sort_by(|left, right| left.get_key().cmp(&right.get_key()));
+    records.dedup_by(|later, earlier| later.get_key() == earlier.get_key());
 }

@@ -94,6 +94,28 @@ impl QueuedWrites {
         })
     }
 
+    /// Returns whether an overdue write changes the reply from `published`. After a crash, any prefix
+    /// of their batches may be committed.
+    fn has_overdue_change(
+        &self,
+        published: &[Record],
+        mut is_reply_unchanged: impl FnMut(&[&Record]) -> Result<bool, ReadError>,
+    ) -> Result<bool, ReadError> {
+        let mut versions = Vec::from_iter(self.keys.iter().enumerate().flat_map(|(index, key)| {
+            key.list_overdue_versions().map(move |version| (index, version))
+        }));
+        versions.sort_by_key(|(_, version)| version.batch);
+        let mut records = Vec::from_iter(published);
+        for batch in versions.chunk_by(|(_, left), (_, right)| left.batch == right.batch) {
+            batch.iter().for_each(|(index, version)| records[*index] = &version.record);
+            if !is_reply_unchanged(&records)? {
+                record_probe("engine.read_finds_overdue_write");
+                return Ok(!is_bug_planted("read_ignores_overdue_write"));
+            }
+        }
+        Ok(false)
+    }
+
     fn apply_visible_batches(&mut self, records: &mut [Record]) {
         let batch = self.last_batch.min(self.progress.get_visible_batch());
         for (record, key) in records.iter_mut().zip(&mut self.keys) {
@@ -161,8 +183,20 @@ impl LoadedRead {
             queued.apply_visible_batches(&mut self.records);
         }
         let mut snapshot = Snapshot::new(&self.records, now_ms)?;
-        if let Some(mut queued) = self.queued.filter(|_| snapshot.required_clock_ms > 0)
-            && !is_same_reply(&snapshot, &queued.create_extended_snapshot(&self.records, now_ms)?)
+        let is_reply_unchanged = |records: &[&Record]| {
+            let is_same_at = |time_ms| {
+                Snapshot::new(records.iter().copied(), time_ms)
+                    .map(|other| is_same_reply(&snapshot, &other))
+            };
+            Ok(is_same_at(now_ms)? && (latest_ms == now_ms || is_same_at(latest_ms)?))
+        };
+        if let Some(mut queued) = self.queued
+            && ((snapshot.required_clock_ms > 0
+                && !is_same_reply(
+                    &snapshot,
+                    &queued.create_extended_snapshot(&self.records, now_ms)?,
+                ))
+                || queued.has_overdue_change(&self.records, is_reply_unchanged)?)
             && !is_bug_planted("read_ignores_queued_extension")
         {
             // Boxed, so that this rare path does not enlarge the future of every read.

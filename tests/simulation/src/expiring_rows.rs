@@ -29,6 +29,7 @@ fn list_numbers(reply: &Reply) -> Vec<i64> {
 async fn run_client(
     world: &Arc<World>,
     key: &str,
+    is_split: bool,
     role: Role,
     pipeline_count: usize,
 ) -> Vec<RowEvent> {
@@ -41,8 +42,14 @@ async fn run_client(
         let start_us = world.take_timestamp_us();
         let operations =
             RowOperation::draw_pipeline(role, start_us, |end| client.random.draw(0..end));
-        let commands = operations.iter().map(|operation| operation.format_command(key, origin_ms));
-        let Some(replies) = client.send_commands(&process, &Vec::from_iter(commands)).await else {
+        let convert = |operation: RowOperation| match is_split {
+            true => {
+                operation.convert_for_split_row(key, origin_ms, |end| client.random.draw(0..end))
+            }
+            false => (operation, operation.format_command(key, origin_ms)),
+        };
+        let (operations, commands): (Vec<_>, Vec<_>) = operations.into_iter().map(convert).unzip();
+        let Some(replies) = client.send_commands(&process, &commands).await else {
             continue;
         };
         client.update_route(0, replies.last().map(|(reply, _)| reply));
@@ -52,7 +59,10 @@ async fn run_client(
                 Some((reply, end_us)) => (RowOutcome::Completed(list_numbers(reply)), *end_us),
                 None => (RowOutcome::Uncertain, world.take_timestamp_us()),
             };
-            events.push(RowEvent { start_us, end_us, pipeline_id: start_us, operation, outcome });
+            // A pipeline orders only the commands that share a key, as any two with several keys do.
+            let field = operation.get_field().filter(|_| is_split);
+            let pipeline_id = start_us << 8 | field.map_or(0, |field| field as u64 + 1);
+            events.push(RowEvent { start_us, end_us, pipeline_id, operation, outcome });
         }
         if events.iter().any(RowEvent::is_uncertain_write) {
             break;
@@ -67,7 +77,9 @@ pub async fn check_expiring_rows(world: Arc<World>, stop: CancellationToken) {
     let options = Options { clock_tolerance_us, ..Options::default() };
     while !stop.is_cancelled() {
         let key = format!("{{t0}}row{}", world.take_timestamp_us());
-        let clients = ROW_CLIENTS.map(|(role, count)| run_client(&world, &key, role, count));
+        let is_split = world.env.next_u64().is_multiple_of(2);
+        let clients =
+            ROW_CLIENTS.map(|(role, count)| run_client(&world, &key, is_split, role, count));
         if let Err(message) = check_row_history(&join_all(clients).await.concat(), &options) {
             world.failures.report(Check::History, format!("{key}: {message}"));
         }

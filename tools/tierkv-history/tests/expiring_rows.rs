@@ -72,3 +72,16 @@ fn only_pipelined_reads_are_ordered() {
         assert_eq!(is_linearizable(&calls), expected);
     }
 }
+
+#[test]
+fn read_after_an_expiry_sees_the_write_that_used_the_expired_field() {
+    for (deleted_count, time_ms, expected) in
+        [(&[2], 100, true), (&[2], 150, false), (&[1], 150, true)]
+    {
+        let calls: [Call; 2] = [
+            (50, 200, DeleteOtherFields { kept_field: 2 }, deleted_count),
+            (time_ms, time_ms, ReadField { field: 0 }, &[5]),
+        ];
+        assert_eq!(is_linearizable(&calls), expected);
+    }
+}

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use parking_lot::Mutex;
 use tierkv_format::Position;
-use tierkv_format::key::get_table_hash;
+use tierkv_format::key::{get_position_slot, get_table_hash};
 
 /// The buckets of all namespaces together, and the limits for one.
 const TOTAL_BUCKET_COUNT: usize = 16 << 10;
@@ -17,13 +17,15 @@ const BUCKET_COUNT_LIMITS: (usize, usize) = (32, 1024);
 
 #[derive(Default)]
 struct Bucket {
-    /// The earliest expiry time in the records that the writes up to `last_batch` have read.
+    /// The earliest expiry time in the records that the writes of its slots up to `last_batch` have read.
     earliest_expiry_ms: AtomicU64,
     last_batch: AtomicU64,
     watch_count: AtomicUsize,
 }
 
 pub(crate) struct ExpiryIndex {
+    /// The earliest expiry time that a queued request has used, or the running one may use.
+    earliest_expiry_ms: AtomicU64,
     buckets: Box<[Bucket]>,
     /// The number of watches by their start time.
     watch_counts: Mutex<BTreeMap<u64, usize>>,
@@ -35,7 +37,11 @@ impl ExpiryIndex {
             .next_power_of_two()
             .clamp(BUCKET_COUNT_LIMITS.0, BUCKET_COUNT_LIMITS.1);
         let buckets = (0..bucket_count).map(|_| Bucket::default()).collect();
-        Arc::new(Self { buckets, watch_counts: Mutex::default() })
+        Arc::new(Self {
+            earliest_expiry_ms: u64::MAX.into(),
+            buckets,
+            watch_counts: Mutex::default(),
+        })
     }
 
     #[inline]
@@ -43,9 +49,15 @@ impl ExpiryIndex {
         &self.buckets[(get_table_hash(position) >> 32) as usize & (self.buckets.len() - 1)]
     }
 
+    /// A request can make every key of its slot depend on an expiry.
+    #[inline]
+    fn get_slot_bucket(&self, position: Position) -> &Bucket {
+        self.get_bucket(get_position_slot(position).into())
+    }
+
     #[inline]
     pub fn prefetch_bucket(&self, position: Position) {
-        tierkv_cache::prefetch_value(self.get_bucket(position));
+        tierkv_cache::prefetch_value(self.get_slot_bucket(position));
     }
 
     /// Records that a write of `batch` reads data that expires at `expiry_ms`.
@@ -54,7 +66,8 @@ impl ExpiryIndex {
     /// a write that it misses is evaluated at the reader's time or later.
     #[inline]
     pub fn record_input(&self, position: Position, expiry_ms: u64, batch: u64, visible_batch: u64) {
-        let bucket = self.get_bucket(position);
+        self.set_earliest_expiry(expiry_ms.min(self.earliest_expiry_ms.load(SeqCst)));
+        let bucket = self.get_slot_bucket(position);
         if bucket.last_batch.load(SeqCst) <= visible_batch
             || expiry_ms < bucket.earliest_expiry_ms.load(SeqCst)
         {
@@ -65,11 +78,26 @@ impl ExpiryIndex {
         }
     }
 
-    /// Returns false if no write after `visible_batch` has read data at `position` that is expired at `now_ms`.
+    /// The caller holds the write lock.
     #[inline]
-    pub fn may_have_extension(&self, position: Position, now_ms: u64, visible_batch: u64) -> bool {
-        let bucket = self.get_bucket(position);
-        bucket.last_batch.load(SeqCst) > visible_batch
+    pub(super) fn set_earliest_expiry(&self, expiry_ms: u64) {
+        if self.earliest_expiry_ms.load(SeqCst) != expiry_ms {
+            self.earliest_expiry_ms.store(expiry_ms, SeqCst);
+        }
+    }
+
+    /// Returns false if no queued request has used data that is expired at `now_ms`.
+    #[inline]
+    pub fn may_have_overdue_request(&self, now_ms: u64) -> bool {
+        self.earliest_expiry_ms.load(SeqCst) < now_ms
+    }
+
+    /// The same for the requests after `visible_batch` in the slot of `position`.
+    #[inline]
+    pub fn may_be_overdue(&self, position: Position, now_ms: u64, visible_batch: u64) -> bool {
+        let bucket = self.get_slot_bucket(position);
+        self.may_have_overdue_request(now_ms)
+            && bucket.last_batch.load(SeqCst) > visible_batch
             && bucket.earliest_expiry_ms.load(SeqCst) < now_ms
     }
 

@@ -2,6 +2,7 @@
 
 mod dependencies;
 mod index;
+mod key_groups;
 mod read_sequence;
 mod transaction_time;
 

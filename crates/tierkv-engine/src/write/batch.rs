@@ -13,7 +13,7 @@ use tierkv_cache::{
 use tierkv_format::edit::Edit;
 use tierkv_format::ledger::{LedgerEntry, find_ttl_class};
 use tierkv_format::record::RecordPatch;
-use tierkv_format::{Key, Position, Record, RecordRef};
+use tierkv_format::{Key, OwnedKey, Position, Record, RecordRef};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_runtime::{MemoryPool, Reservation};
 
@@ -464,6 +464,14 @@ impl Batch {
                 entry_indexes: order.iter().map(|(_, index)| *index).collect(),
             }
         })
+    }
+
+    pub fn list_keys(
+        &self,
+        is_selected: impl Fn(Position) -> bool,
+    ) -> impl Iterator<Item = OwnedKey> {
+        let entries = self.entries.iter().filter(move |entry| is_selected(entry.position));
+        entries.map(|entry| self.get_record(entry).get_key().to_owned_key())
     }
 
     /// Returns the positions of the records, in order.

@@ -1,7 +1,7 @@
 //! Runs the commands of one request against its inputs, and adds their writes to the open batch.
 
 use tierkv_format::request::RequestRecord;
-use tierkv_format::{Feature, OwnedKey, Record, RecordKind, RequestId, get_position_slot};
+use tierkv_format::{Feature, OwnedKey, Record, RecordKind, RequestId};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 
 use super::admission::Admission;
@@ -63,6 +63,19 @@ impl Writer {
                 );
             }
         }
+        let evaluation = self.evaluate_at_current_time(state, request, inputs, evaluate);
+        state.expiry_dependencies.update_index();
+        evaluation
+    }
+
+    #[inline]
+    fn evaluate_at_current_time(
+        &self,
+        state: &mut WriteState,
+        request: Conditions<'_>,
+        inputs: &mut Inputs,
+        evaluate: impl FnOnce(&mut Transaction) -> Vec<u8>,
+    ) -> Result<Evaluation, Vec<OwnedKey>> {
         let expected_offset_ms = self.context.engine.time_source.get_expected_offset_ms();
         let time = self.context.clock.get_observed_time();
         let now_ms = time.now_ms;
@@ -249,21 +262,17 @@ impl Writer {
         transaction: &Transaction,
         batch: u64,
     ) {
-        let second_position = transaction.list_data_positions().nth(1);
-        let has_other_keys = second_position.is_some();
-        if let Some(position) = second_position {
-            dependencies.add_multi_key_request(get_position_slot(position), batch, None);
+        if transaction.list_data_positions().nth(1).is_some() {
+            dependencies.add_multi_key_request(transaction.list_data_positions(), batch);
         }
         let Some(expiry_ms) = transaction.time.get_used_expiry_ms() else { return };
         // A queued write may have set that time. In its very millisecond, the write would delete instead.
         let expiry_ms = expiry_ms.saturating_sub(1);
         for position in transaction.list_data_positions() {
             dependencies.add_dependency(position, batch, expiry_ms);
-            // So far the index has only the expiry time of each input, under its own key.
-            if has_other_keys {
-                let visible_batch = self.context.progress.get_visible_batch();
-                self.context.expiry_index.record_input(position, expiry_ms, batch, visible_batch);
-            }
+            // The transaction itself may have set that time, so that no input had it.
+            let visible_batch = self.context.progress.get_visible_batch();
+            self.context.expiry_index.record_input(position, expiry_ms, batch, visible_batch);
         }
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use tierkv_cache::RowIndex;
 use tierkv_format::key::is_request;
-use tierkv_format::{Key, Record};
+use tierkv_format::{Key, OwnedKey, Position, Record};
 use tierkv_runtime::MemoryPool;
 use tierkv_runtime::instrument::is_bug_planted;
 
@@ -71,6 +71,11 @@ impl Queue {
     /// Returns all batches, oldest first.
     fn list_batches(&self) -> impl DoubleEndedIterator<Item = &Batch> {
         self.sent.iter().map(Arc::as_ref).chain(&self.unsent)
+    }
+
+    /// Returns the written keys whose position `is_selected`, once for each batch.
+    pub fn list_keys(&self, is_selected: impl Fn(Position) -> bool) -> Vec<OwnedKey> {
+        self.list_batches().flat_map(|batch| batch.list_keys(&is_selected)).collect()
     }
 
     /// Returns the version of `key` in each unpublished batch, oldest first.

@@ -4,13 +4,14 @@
 //! connections. Every later operation that changes the order of writes runs the deferred ones first.
 
 use std::collections::BTreeMap;
+use std::ops::RangeBounds;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
-use tierkv_format::{Key, NamespaceId};
+use tierkv_format::{Key, NamespaceId, OwnedKey, Position};
 use tierkv_runtime::instrument::is_bug_planted;
 use tierkv_runtime::{Reservation, TaskClass};
 use tokio::sync::{Notify, oneshot};
@@ -94,7 +95,10 @@ impl Writer {
             next_load_id: 0,
             overload: OverloadDetector::new(config.write_timeout.clone()),
             watches: WatchRegistry::default(),
-            expiry_dependencies: ExpiryDependencies::new(pool.clone()),
+            expiry_dependencies: ExpiryDependencies::new(
+                pool.clone(),
+                context.expiry_index.clone(),
+            ),
             queued_expiries: QueuedExpiries::default(),
             queued_clear_batch: None,
         };
@@ -269,14 +273,17 @@ impl Writer {
         let published_batch = rows.get_index().update(|index| index.get_published_batch());
         let has_dependency = |key: &Key<'_>| {
             state.expiry_dependencies.find_elapsed(key.position, u64::MAX).is_some()
+                || state.expiry_dependencies.find_overdue_batch(key.position, u64::MAX).is_some()
         };
         // Such a read orders the queued writes of one key before the next expiry of each other key.
         let may_join_keys =
             keys.len() > 1 && (included_batch > published_batch || keys.iter().any(has_dependency));
         let list_versions = |key: &Key<'_>| {
             let versions = state.queue.list_versions(rows.get_index(), *key);
-            let (queued, batch) =
-                (QueuedKey { versions, dependency: None }, state.queue.get_last_batch());
+            let (queued, batch) = (
+                QueuedKey { versions, dependency: None, overdue_batch: None },
+                state.queue.get_last_batch(),
+            );
             // Other reads must look for the dependency that may be added below.
             if may_join_keys || queued.has_expiring_version(batch) {
                 let time_ms = clock.get_observed_time_ms();
@@ -292,23 +299,44 @@ impl Writer {
             if let Some(dependency) = &mut queued.dependency {
                 dependency.has_other_keys |= state.queued_clear_batch.is_some();
             }
-            last_batch = last_batch.max(queued.dependency.map_or(0, |dependency| dependency.batch));
+            queued.overdue_batch =
+                state.expiry_dependencies.find_overdue_batch(key.position, time.latest_ms);
+            let batch =
+                queued.dependency.map(|dependency| dependency.batch).max(queued.overdue_batch);
+            last_batch = last_batch.max(batch.unwrap_or(0));
         }
         // The read may use those versions at this time, so it is a queued request itself.
         for (queued, key) in queued_keys.iter().zip(keys) {
-            if queued.has_expiring_version(last_batch)
-                && queued.dependency.is_none_or(|dependency| dependency.batch < last_batch)
-            {
+            let may_join_writes = may_join_keys
+                && last_batch > published_batch
+                && (queued.versions.first().is_some_and(|version| version.batch <= last_batch)
+                    || state.expiry_dependencies.is_grouped(key.position));
+            if may_join_writes || queued.has_expiring_version(last_batch) {
                 state.expiry_dependencies.add_dependency(key.position, last_batch, time.now_ms);
             }
         }
         if may_join_keys && last_batch > published_batch {
             let slot = keys[0].get_slot();
-            state.expiry_dependencies.add_multi_key_request(slot, last_batch, Some(time.now_ms));
+            state.expiry_dependencies.add_multi_key_read(slot, last_batch, time.now_ms);
         }
+        state.expiry_dependencies.update_index();
         let last_batch = (last_batch > published_batch).then_some(last_batch);
         let view = rows.create_view(keys, |_| Ok(None))?;
         Ok(QueuedView { keys: queued_keys, view, time, last_batch })
+    }
+
+    /// Returns the last published batch, and the keys at `positions` with writes that are overdue at `now_ms`.
+    pub fn list_overdue_keys(
+        &self,
+        positions: impl RangeBounds<Position>,
+        now_ms: u64,
+    ) -> (u64, Vec<OwnedKey>) {
+        let state = self.state.lock();
+        let keys = state.queue.list_keys(|position| {
+            positions.contains(&position)
+                && state.expiry_dependencies.find_overdue_batch(position, now_ms).is_some()
+        });
+        (state.inputs.get_index().update(|index| index.get_published_batch()), keys)
     }
 
     pub fn get_oldest_evaluation_ms(&self) -> Option<u64> {

@@ -15,19 +15,19 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::harness::{Deployment, Node};
 
 /// The interval between two events of a test.
-const STEP: Duration = Duration::from_millis(200);
+pub const STEP: Duration = Duration::from_millis(200);
 const STEP_MS: u64 = STEP.as_millis() as u64;
 
 /// Three nodes, so that witnesses confirm an expiry while the first node's commits are paused.
-struct Fixture {
+pub struct Fixture {
     env: Env,
-    nodes: [Node; 3],
+    pub nodes: [Node; 3],
     /// A hash tag of the first node.
-    tag: String,
+    pub tag: String,
 }
 
 impl Fixture {
-    async fn start(row_cache_bytes: usize) -> Self {
+    pub async fn start(row_cache_bytes: usize) -> Self {
         let env = Env::for_test(1);
         let deployment =
             Deployment { env: Some(env.clone()), row_cache_bytes, ..Deployment::default() };
@@ -35,14 +35,14 @@ impl Fixture {
         Self { env, tag: nodes[0].find_owned_key(), nodes }
     }
 
-    fn pause_commits(&self, duration: Duration) {
+    pub fn pause_commits(&self, duration: Duration) {
         for namespace in self.nodes[0].cluster.list_owned_namespaces() {
             namespace.pause_commits(duration);
         }
     }
 
     /// Runs `commands` on a new connection after `delay`. `@` stands for the hash tag.
-    async fn run_pipeline(&self, delay: Duration, commands: &[&str]) -> Vec<String> {
+    pub async fn run_pipeline(&self, delay: Duration, commands: &[&str]) -> Vec<String> {
         sleep(delay).await;
         let commands = commands.iter().map(|command| command.replace('@', &self.tag));
         self.nodes[0].connect().run_pipeline(&Vec::from_iter(commands)).await
@@ -482,10 +482,10 @@ async fn write_that_sets_an_expiry_time_precedes_the_millisecond_of_that_time() 
     assert_eq!([&write_replies[2], &read_replies[0]], ["$1", "*[$null $new]"]);
 }
 
-/// The `WATCH` precedes the read of `balance`, and that the transaction which saw `lease` alive.
+/// The `WATCH` does not wait for the transaction which saw `lease` alive, unlike the read of `balance`.
 #[tokio::test(start_paused = true)]
 async fn watch_fails_on_an_expiry_that_follows_a_queued_transaction() {
-    for (pause_steps, expected_balance, is_aborted) in [(5, "$old", true), (0, "$new", false)] {
+    for (pause_steps, is_aborted) in [(5, true), (0, false)] {
         let fixture = Fixture::start(64 << 20).await;
         fixture.run_pipeline(Duration::ZERO, &["SET @lease held PX 400", "SET @balance old"]).await;
         fixture.pause_commits(pause_steps * STEP);
@@ -495,7 +495,7 @@ async fn watch_fails_on_an_expiry_that_follows_a_queued_transaction() {
             fixture.run_pipeline(Duration::ZERO, &transaction),
             fixture.run_pipeline(3 * STEP, &watched_transaction),
         );
-        assert_eq!(replies[1], expected_balance);
+        assert_eq!(replies[1], "$new");
         assert_eq!(replies[4].contains("null"), is_aborted, "{replies:?}");
     }
 }

@@ -31,6 +31,7 @@ mod limits;
 mod lost_watches;
 mod monitoring;
 mod network;
+mod overdue_writes;
 mod pipelines;
 mod ports;
 mod proxy;

@@ -87,9 +87,9 @@ define_tests! {
     no_segment_create_only: Reachability, [DamagedUploads, AmbiguousWrites];
     no_segment_verification: Reachability, [DamagedUploads];
     no_store_clock_veto: ManifestOrder, [CorrelatedClockJump];
+    read_ignores_overdue_write: History, [];
     read_ignores_queued_extension: History, [];
     read_ignores_queued_read: History, [];
-    read_overtakes_waiting_read: History, [];
     report_not_applied: History, [Pause, DelayedReplies];
     serve_before_activation: Progress, [];
     skip_unreadable: History, [DamagedSegment];

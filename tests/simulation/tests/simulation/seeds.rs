@@ -48,7 +48,7 @@ const REQUIRED_PROBES: &str = "
     engine.cached_row_pruned engine.expired_read_waits_for_commit engine.monotonic_gap
     engine.reply_depends_on_disputed_time fault.correlated_clock_jump fault.store_clock_jump
     simulation.former_processes_forgotten engine.wall_clock_step
-    simulation.expiry_checked simulation.row_history_checked
+    simulation.expiry_checked simulation.row_history_checked engine.read_finds_overdue_write
     store.corruption_confirmed store.damaged_upload store.invalid_download
     tree.compaction_resumed tree.partial_compaction_step tree.upload_damaged";
 

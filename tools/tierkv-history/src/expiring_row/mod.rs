@@ -1,7 +1,8 @@
 //! Short histories of one hash, in which pipelined clients change the TTLs of the key and its fields.
 //!
 //! Each expiry is a transition of the state, in the order of the expiry times. So the history must
-//! have one order of all commands and expiries.
+//! have one order of all commands and expiries. A *split* row has each field in a key of its own, so that
+//! the same model checks commands with several keys.
 
 mod operation;
 mod row;

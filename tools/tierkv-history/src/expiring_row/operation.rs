@@ -32,6 +32,14 @@ pub enum RowOperation {
         expiry_ms: Option<u64>,
     },
     DeleteKey,
+    CountFields,
+    DeleteOtherFields {
+        kept_field: usize,
+    },
+}
+
+pub(super) fn list_other_fields(field: usize) -> [usize; FIELD_COUNT - 1] {
+    std::array::from_fn(|index| (field + 1 + index) % FIELD_COUNT)
 }
 
 impl RowOperation {
@@ -59,7 +67,7 @@ impl RowOperation {
     }
 
     pub(super) fn is_read(self) -> bool {
-        matches!(self, Self::ReadRow | Self::ReadField { .. })
+        matches!(self, Self::ReadRow | Self::ReadField { .. } | Self::CountFields)
     }
 
     /// Returns the command, with spaces between its arguments. `origin_ms` is the Unix time at which
@@ -83,6 +91,46 @@ impl RowOperation {
             }
             Self::SetKeyExpiry { .. } => format!("PERSIST {key}"),
             Self::DeleteKey => format!("DEL {key}"),
+            Self::CountFields => format!("HLEN {key}"),
+            Self::DeleteOtherFields { kept_field } => {
+                let [first, second] = list_other_fields(kept_field);
+                format!("HDEL {key} f{first} f{second}")
+            }
+        }
+    }
+
+    /// Returns `None` for an operation on several fields.
+    pub fn get_field(self) -> Option<usize> {
+        match self {
+            Self::ReadField { field }
+            | Self::SetField { field, .. }
+            | Self::IncrementField { field }
+            | Self::DeleteField { field }
+            | Self::SetFieldExpiry { field, .. } => Some(field),
+            _ => None,
+        }
+    }
+
+    /// Returns the closest operation on a split row whose keys start with `prefix`, and its command.
+    pub fn convert_for_split_row(
+        self,
+        prefix: &str,
+        origin_ms: u64,
+        draw: impl FnOnce(u64) -> u64,
+    ) -> (Self, String) {
+        match self.get_field() {
+            Some(field) => (self, self.format_command(&format!("{prefix}.{field}"), origin_ms)),
+            None if self.is_read() => {
+                (Self::CountFields, format!("EXISTS {prefix}.0 {prefix}.1 {prefix}.2"))
+            }
+            None => {
+                let kept_field = draw(FIELD_COUNT as u64) as usize;
+                let [first, second] = list_other_fields(kept_field);
+                (
+                    Self::DeleteOtherFields { kept_field },
+                    format!("DEL {prefix}.{first} {prefix}.{second}"),
+                )
+            }
         }
     }
 

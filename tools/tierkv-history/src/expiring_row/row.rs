@@ -1,5 +1,6 @@
 //! The sequential model of a hash with expiry times.
 
+use super::operation::list_other_fields;
 use super::{FIELD_COUNT, RowOperation};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,6 +54,11 @@ impl Row {
             RowOperation::SetKeyExpiry { expiry_ms } => {
                 (is_present && replace_expiry(&mut self.expiry_ms, expiry_ms)).into()
             }
+            RowOperation::CountFields => self.fields.iter().flatten().count() as i64,
+            RowOperation::DeleteOtherFields { kept_field } => list_other_fields(kept_field)
+                .iter()
+                .filter_map(|field| self.fields[*field].take())
+                .count() as i64,
             RowOperation::DeleteKey => return (Self::default(), vec![is_present.into()]),
         };
         (self, vec![reply])

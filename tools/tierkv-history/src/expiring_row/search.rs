@@ -14,6 +14,13 @@ struct Configuration {
     clock_ms: u64,
 }
 
+impl Configuration {
+    fn advance_clock(self, time_ms: u64) -> Self {
+        let clock_ms = self.clock_ms.max(time_ms);
+        Self { row: self.row.apply_expiry(clock_ms), clock_ms, ..self }
+    }
+}
+
 struct Search<'a> {
     /// The completed commands and the uncertain writes.
     events: Vec<&'a RowEvent>,
@@ -29,6 +36,8 @@ impl Search<'_> {
     /// Returns the state after event `index`, if its reply and its pipeline allow it to be next.
     fn try_event(&self, state: Configuration, index: usize) -> Option<Configuration> {
         let event = self.events[index];
+        // Every expiry that was due at the command's start precedes it, and so all later commands.
+        let state = state.advance_clock(event.start_us.saturating_sub(self.tolerance_us) / 1000);
         let mut operation = event.operation;
         // Data is readable in the millisecond of its expiry, unless the command sets that time then.
         if let Some(expiry_ms) = operation.get_expiry_mut().filter(|ms| **ms == state.clock_ms) {
@@ -46,12 +55,7 @@ impl Search<'_> {
                     && other.pipeline_id == event.pipeline_id
                     && !other.is_uncertain_write()
             };
-            // An expiry can wait for an earlier write, but no reply may use overdue data.
-            let start_ms = event.start_us.saturating_sub(self.tolerance_us) / 1000;
-            if reply != expected
-                || state.row.apply_expiry(start_ms).apply_operation(event.operation).1 != reply
-                || self.list_pending(state).any(is_predecessor)
-            {
+            if reply != expected || self.list_pending(state).any(is_predecessor) {
                 return None;
             }
         }
@@ -64,23 +68,25 @@ impl Search<'_> {
     fn list_successors(&self, state: Configuration) -> Option<Vec<Configuration>> {
         let required = self.list_pending(state).filter(|(_, event)| !event.is_uncertain_write());
         let end_us = required.map(|(_, event)| event.end_us).min()?;
+        let list_candidates =
+            || self.list_pending(state).filter(|(_, event)| event.start_us <= end_us);
         let (mut successors, mut expiry_times) =
             (Vec::new(), Vec::from_iter(state.row.list_expiry_times()));
-        for (index, event) in self.list_pending(state).filter(|(_, event)| event.start_us <= end_us)
-        {
-            match self.try_event(state, index) {
-                // A read changes nothing, so applying it at once loses no solution.
-                Some(successor) if event.operation.is_read() => return Some(vec![successor]),
-                successor => successors.extend(successor),
+        expiry_times
+            .extend(list_candidates().filter_map(|(_, event)| event.operation.get_expiry_ms()));
+        for (index, event) in list_candidates() {
+            let Some(successor) = self.try_event(state, index) else { continue };
+            let is_unaffected =
+                |time_ms: &u64| time_ms.cmp(&state.clock_ms) == time_ms.cmp(&successor.clock_ms);
+            // Such a read changes nothing, so applying it at once loses no solution.
+            if event.operation.is_read() && expiry_times.iter().all(is_unaffected) {
+                return Some(vec![successor]);
             }
-            expiry_times.extend(event.operation.get_expiry_ms());
+            successors.push(successor);
         }
         expiry_times.retain(|time_ms| time_ms * 1000 <= end_us.saturating_add(self.tolerance_us));
         let clock_values = expiry_times.into_iter().flat_map(|time_ms| [time_ms, time_ms + 1]);
-        successors.extend(clock_values.map(|time_ms| {
-            let clock_ms = state.clock_ms.max(time_ms);
-            Configuration { row: state.row.apply_expiry(clock_ms), clock_ms, ..state }
-        }));
+        successors.extend(clock_values.map(|time_ms| state.advance_clock(time_ms)));
         Some(successors)
     }
 }
