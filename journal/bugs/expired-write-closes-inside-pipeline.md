@@ -1,9 +1,9 @@
 # In an outage, a node closed a connection inside a long pipeline, and redis-py doubled its increments
 
 - ID: t-clients-11, g-server-1
-- State: partly fixed
+- State: fixed
 - Found by: an independent model tester of the clients
-- Test: `expired_write_does_not_close_the_connection_inside_its_pipeline`, `expired_write_closes_a_connection_whose_client_keeps_sending` and the expected failure `pipeline_whose_errors_exceed_scarce_buffers_is_not_interrupted` in `crates/tierkv-server/tests/server/abandoned_writes.rs`
+- Test: `crates/tierkv-server/tests/server/long_pipelines.rs` and `tests/clients/test_long_pipelines.py`
 
 ## Symptom
 
@@ -12,18 +12,20 @@ After an outage of 4 s, up to 29,149 of the 800,000 counters of one pipeline wer
 ## Cause
 
 Once a write had expired, the connection closed as soon as its socket was empty. redis-py then discards the errors that it has read, and resends everything.
+A pipeline beyond the buffers was closed too: the node stopped reading it, and redis-py reads nothing until it has sent all.
 
 ## Fix
 
-As in a drain, the last reply to a large pipeline waits for 1 s without input, and the connection then closes. It stays open while the client has not taken its replies. Every write is refused meanwhile.
+A node answers a pipeline whose client still sends, instead of closing its connection.
 
-The first version had no limit on that wait, so the connection of a multiplexed client that kept sending got no reply and never closed (g-server-1, found by an independent model tester of the fix).
-The wait now ends `write_timeout` after the first refusal.
+- After an expired write in a large pipeline, writes are refused until 1 s passes without input, or until the client has taken its replies after a further `write_timeout`. The connection then takes writes again.
+  An earlier fix closed it at that time, which cut a pipeline that paused. Its first version had no limit, so a multiplexed client got no reply (g-server-1).
+- Once the buffers are full and the client reads nothing, every further command gets the same `OOM`, and only their count is stored. Counting equal errors had been rejected, because it
+  would only raise the size. Refusing the reads too makes all further replies equal, so the memory is constant.
 
-Still open: a pipeline whose input and replies exceed the connection's buffers. A node with bounded memory must stop reading it, and redis-py reads nothing until it has sent all.
-So the connection ends by the node's timeout or the client's, and [redis-py resends](clients-resend-writes.md). Storing equal errors once would only raise that size; it was not built.
-With a `memory_limit` of 2 GiB, 1.7 million increments got their replies, and none of 3,400 sampled counters was doubled. With 512 MiB, the call had not returned after four minutes.
+A node still closes a client that neither sends nor reads for 30 s, or for 1 s while it holds scarce buffers, and one that sends for 30 s more after the first `OOM`.
+[redis-py then resends](clients-resend-writes.md). One Valkey with `maxmemory-clients` gives the same doubled increment, as the Python test shows.
 
 ## Cost
 
-The last error of such a pipeline comes 1 s later, and those of a multiplexed client up to 3 s. A pipeline can still be interrupted if it pauses for 1 s, or continues for over 3 s while its errors fit in the socket buffers.
+The last error of a pipeline with an expired write comes 1 s later, and those of a multiplexed client up to 3 s. A client that stops reading for 1 s with full buffers gets errors, where it used to have up to 30 s.

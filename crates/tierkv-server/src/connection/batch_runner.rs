@@ -97,6 +97,12 @@ impl BatchRunner {
         self.flow_control.get_resume_time()
     }
 
+    /// Records a batch that was refused instead of started.
+    pub fn skip_batch(&mut self, stall: Stall) {
+        self.flow_control.begin_batch(Instant::now(), true);
+        self.stall = stall;
+    }
+
     /// Records input that had arrived when `ticket` was issued.
     #[inline]
     pub fn record_input(&mut self, ticket: RoundTicket) {

@@ -331,6 +331,19 @@ impl Input {
         error.map_or(Next::Blank, Next::Invalid)
     }
 
+    /// Consumes the first request of a filled window, and returns whether it needs a reply. A large buffer
+    /// is freed once most of it is consumed.
+    pub fn skip_request(&mut self) -> bool {
+        let needs_reply = !self.window[self.next_index].frame.is_empty();
+        self.consume_request();
+        if self.buffer.capacity() > STREAMING_CAPACITY && self.get_length() < STREAMING_CAPACITY / 2
+        {
+            self.buffer.drain(..std::mem::take(&mut self.start));
+            self.buffer.shrink_to(STREAMING_CAPACITY);
+        }
+        needs_reply
+    }
+
     #[inline]
     pub fn consume_request(&mut self) {
         self.start += self.window[self.next_index].frame.get_length();

@@ -147,7 +147,7 @@ define_statistics! {
 pub(crate) struct WorkerMetrics {
     pub counters: ConnectionCounters,
     pub abandoned_write_warning_time: Option<Instant>,
-    pub(super) failure_counts: [u64; FAILURE_CODES.len()],
+    pub failure_counts: [u64; FAILURE_CODES.len()],
     pub(super) reads_behind_commits: Histogram,
     pub(super) load_sampler: LoadSampler,
     histograms: Box<[[Histogram; TIER_NAMES.len()]]>,

@@ -28,6 +28,7 @@ mod interleavings;
 mod keyspace;
 mod libraries;
 mod limits;
+mod long_pipelines;
 mod lost_watches;
 mod monitoring;
 mod network;

@@ -1,5 +1,6 @@
 //! The task of one client connection, which alternates between its input, its commands and its output.
 
+mod pipeline_refusal;
 mod timers;
 
 use std::future::poll_fn;
@@ -13,6 +14,7 @@ use tierkv_runtime::instrument::record_probe;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, timeout};
 
+use self::pipeline_refusal::PipelineRefusal;
 use self::timers::Timers;
 use super::batch_runner::{BatchRunner, Budget, Stall};
 use super::input::STREAMING_CAPACITY;
@@ -41,6 +43,8 @@ pub(crate) struct Connection<T> {
     output: Output,
     /// Present once the client has closed the connection with an unanswered write.
     abandonment_token: Option<Arc<()>>,
+    /// Present once no further command runs.
+    pipeline_refusal: Option<PipelineRefusal>,
     timers: Timers,
     reservation: Reservation,
 }
@@ -64,6 +68,7 @@ impl<T: Transport> Connection<T> {
             transport,
             output: Output::default(),
             abandonment_token: None,
+            pipeline_refusal: None,
             timers: Timers::new(&worker.server, session.write_gate.get_incarnation()),
             reservation: worker.server.client_memory.force_reserve(0),
             session,
@@ -161,6 +166,9 @@ impl<T: Transport> Connection<T> {
 
     #[inline]
     fn start_commands(&mut self, context: &Context<'_>) -> bool {
+        if self.pipeline_refusal.is_some() {
+            return self.refuse_commands();
+        }
         let Session { reply_gate, worker, .. } = &mut self.session;
         reply_gate.update_state(&worker.server.client_memory, self.reservation.get_byte_count());
         let get_budget = |session: &Session| Budget {

@@ -28,7 +28,8 @@ const DRAIN_IDLE_TIME: Duration = Duration::from_millis(500);
 const CLOSE_PIPELINE_GAP: Duration = Duration::from_secs(1);
 /// A client library sends a pipeline in larger parts than this, except for the last one.
 const MIN_PIPELINE_PART_BYTES: u64 = 4096;
-/// Replaces `client_timeout` for a connection that exceeds its share of scarce client buffers.
+/// Replaces `client_timeout` for a connection that exceeds its share of scarce client buffers, or has
+/// filled its own.
 const EVICTION_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The optional times are set when the connection next waits, to keep clock reads off the hot path.
@@ -158,7 +159,8 @@ impl<T: Transport> Connection<T> {
         self.poll_revocation(context);
         match self.session.authentication_deadline {
             Some(_) => self
-                .check_client_timeouts(&mut Schedule { now: Instant::now(), next_deadline: None }),
+                .check_client_timeouts(&mut Schedule { now: Instant::now(), next_deadline: None })
+                .map(drop),
             None => Ok(()),
         }
     }
@@ -198,7 +200,9 @@ impl<T: Transport> Connection<T> {
     #[cold]
     fn poll_deadlines(&mut self, context: &mut Context<'_>) -> io::Result<bool> {
         let mut schedule = Schedule { now: Instant::now(), next_deadline: None };
-        self.check_client_timeouts(&mut schedule)?;
+        if self.check_client_timeouts(&mut schedule)? {
+            return Ok(true);
+        }
         let resume_time = self.get_write_resume_time();
         if let Some(wait) = &mut self.session.guess_wait
             && wait.resume_time.take_if(|time| schedule.check_deadline(*time)).is_some()
@@ -222,11 +226,14 @@ impl<T: Transport> Connection<T> {
         Ok(self.timers.sleep.as_mut().poll(context).is_ready())
     }
 
-    fn check_client_timeouts(&mut self, schedule: &mut Schedule) -> io::Result<()> {
+    /// Returns whether the connection began to refuse its pipeline.
+    fn check_client_timeouts(&mut self, schedule: &mut Schedule) -> io::Result<bool> {
         let (server, now) = (&self.session.worker.server, schedule.now);
         let mut timeout = self.is_waiting_for_client().then_some(server.config.client_timeout);
         if timeout.is_some() || self.has_large_transaction() {
-            if exceeds_fair_share(server, self.reservation.get_byte_count()) {
+            let is_input_full =
+                self.runner.get_stall() == Stall::Output && self.may_be_deadlocked();
+            if is_input_full || exceeds_fair_share(server, self.reservation.get_byte_count()) {
                 timeout = Some(server.config.client_timeout.min(EVICTION_TIMEOUT));
             }
             // The buffers can become scarce later.
@@ -242,6 +249,11 @@ impl<T: Transport> Connection<T> {
         }
         let stall_deadline =
             timeout.map(|timeout| *self.timers.stalled_since.get_or_insert(now) + timeout);
+        if stall_deadline.is_some_and(|deadline| deadline <= now) && self.may_be_deadlocked() {
+            self.start_pipeline_refusal(now);
+            self.timers.stalled_since = None;
+            return Ok(true);
+        }
         let authentication_deadline =
             self.session.authentication_deadline.filter(|_| self.session.replies.is_empty());
         let mut deadlines = stall_deadline.into_iter().chain(authentication_deadline);
@@ -249,7 +261,7 @@ impl<T: Transport> Connection<T> {
             self.session.worker.metrics.lock().counters.client_timeouts_total += 1;
             return Err(io::ErrorKind::TimedOut.into());
         }
-        Ok(())
+        Ok(false)
     }
 
     /// Releases withheld redirects and forgets refusals once the pipeline has ended.
@@ -292,7 +304,8 @@ impl<T: Transport> Connection<T> {
             || (was_withholding && !self.session.replies.is_withholding())
     }
 
-    /// Closes a connection that takes no more writes, so that its client opens a new one (A1-A3).
+    /// Closes a connection that takes no more writes, so that its client opens a new one (A1-A3). If that
+    /// could interrupt a pipeline, the connection takes writes again instead.
     fn check_write_gate(&mut self, schedule: &mut Schedule) -> bool {
         if !self.session.write_gate.is_closed() || self.session.is_closing {
             return false;
@@ -305,14 +318,14 @@ impl<T: Transport> Connection<T> {
         // until it has sent all of it.
         let may_interrupt =
             self.timers.has_pipeline_write && self.session.write_gate.has_timed_out();
-        // A multiplexed client never pauses. It takes these replies, so the next check closes.
+        // A multiplexed client never pauses. It takes these replies, so the next check ends the refusals.
         if may_interrupt
             && schedule.check_deadline(deadline)
             && std::mem::take(&mut self.timers.is_output_withheld)
         {
             return true;
         }
-        self.session.is_closing = match may_interrupt {
+        let has_backlog_ended = match may_interrupt {
             true if is_idle && schedule.now < deadline => schedule.check_deadline(idle_time),
             true if self.output.has_unsent_bytes() => false,
             _ => {
@@ -321,7 +334,15 @@ impl<T: Transport> Connection<T> {
                         && schedule.check_deadline(deadline))
             }
         };
-        self.session.is_closing
+        if has_backlog_ended && may_interrupt {
+            record_probe("server.write_gate_reopened");
+            self.session.write_gate.reopen();
+            (self.timers.close_deadline, self.timers.is_output_withheld) = (None, false);
+            self.timers.has_pipeline_write = self.timers.drain_deadline.is_some();
+        } else {
+            self.session.is_closing = has_backlog_ended;
+        }
+        has_backlog_ended
     }
 
     /// Closes a connection to the endpoint of a partitioned node once its commands are answered, so that
@@ -336,7 +357,7 @@ impl<T: Transport> Connection<T> {
     }
 
     /// Returns whether the output must wait. Past the drain deadline, or once a write has expired, the
-    /// last reply to a large pipeline with a write waits for further input or for the close, so that the
+    /// last reply to a large pipeline with a write waits for further input, a close or a reopened gate, so that the
     /// client starts no other pipeline.
     #[inline]
     pub(super) fn try_withhold_output(&mut self, had_unanswered_write: bool) -> bool {
@@ -345,6 +366,7 @@ impl<T: Transport> Connection<T> {
         timers.has_pipeline_write |=
             had_unanswered_write && (has_timed_out || timers.drain_deadline.is_some());
         if self.reader.get_length() == 0
+            && self.pipeline_refusal.is_none()
             && self.session.replies.is_empty()
             && offset > timers.answered_offset
         {

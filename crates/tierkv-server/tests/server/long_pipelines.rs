@@ -1,0 +1,115 @@
+//! Pipelines that outlast `write_timeout` or exceed the buffers.
+//!
+//! redis-py reads no reply until it has sent its whole pipeline. After a close it resends all of it.
+
+use std::time::Duration;
+
+use tierkv_server::{Port, ServerConfig};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::time::{sleep, timeout};
+
+use crate::client::{CLOSED, encode_commands};
+use crate::harness::{Deployment, Node, start_single_node};
+
+const PORTS: [Port; 2] = [Port::Cluster, Port::Proxy];
+
+async fn start_node_with_small_buffers() -> Node {
+    start_single_node(ServerConfig { client_buffer_bytes: 4 << 20, ..ServerConfig::default() })
+        .await
+}
+
+#[tokio::test(start_paused = true)]
+async fn expired_write_does_not_close_the_connection_inside_its_pipeline() {
+    const PART_LENGTH: usize = 20_000;
+    for (port, pause_ms) in PORTS.into_iter().flat_map(|port| [(port, 400), (port, 5000)]) {
+        let [node] = Deployment::default().start_nodes().await;
+        let mut client = node.connect_to_port(port);
+        node.cut_off_store();
+        let part = Vec::from_iter((0..PART_LENGTH).map(|key| format!("INCR {key}")));
+        for index in 0..12 {
+            sleep(Duration::from_millis(if index == 11 { pause_ms } else { 400 })).await;
+            client.send(&part).await;
+        }
+        let replies = client.receive_replies(12 * PART_LENGTH).await;
+        assert!(replies[11 * PART_LENGTH - 1].contains("did not start"), "{port:?}");
+        assert!(replies.iter().all(|reply| reply.starts_with('-')), "{port:?}, {pause_ms} ms");
+        assert!(pause_ms > 400 || replies[12 * PART_LENGTH - 1].contains("did not start"));
+        node.backend.set_client_faults([]);
+        sleep(Duration::from_secs(20)).await;
+        assert_eq!(client.call("SET key 1").await, "+OK", "{port:?}, {pause_ms} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn pipeline_whose_errors_exceed_scarce_buffers_is_not_interrupted() {
+    for port in PORTS {
+        let node = start_node_with_small_buffers().await;
+        let mut client = node.connect_to_port(port);
+        node.cut_off_store();
+        let pipeline = Vec::from_iter((0..400_000).map(|key| format!("INCR {key}")));
+        let result = client.0.write_all(&encode_commands(&pipeline)).await;
+        result.expect("the node takes the whole pipeline");
+        let replies = client.receive_replies(pipeline.len()).await;
+        assert_eq!(replies.iter().position(|reply| !reply.starts_with('-')), None, "{port:?}");
+        assert_eq!(client.receive().await, CLOSED);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn replies_to_a_pipeline_beyond_the_buffers_state_which_transactions_applied() {
+    let echo = format!("ECHO {:0500}", 0);
+    let pipeline = ["MULTI", "INCR key", "INCR key", "EXEC", &echo].repeat(40_000);
+    for port in PORTS {
+        let node = start_node_with_small_buffers().await;
+        let mut client = node.connect_to_port(port);
+        client.send(&pipeline).await;
+        let replies = client.receive_replies(pipeline.len()).await;
+        let (results, errors) =
+            replies.split_at(replies.partition_point(|reply| !reply.starts_with('-')));
+        assert!(!errors.is_empty() && errors.iter().all(|reply| reply.starts_with("-OOM")));
+        let applied_count = results.iter().filter(|reply| reply.starts_with("*[:")).count();
+        assert_eq!(node.connect().call("GET key").await, format!("${}", 2 * applied_count));
+        assert_eq!(client.receive().await, CLOSED);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn client_that_sends_without_end_and_never_reads_is_disconnected() {
+    let node = start_node_with_small_buffers().await;
+    let mut client = node.connect();
+    let input = encode_commands(&["INCR key".into(), format!("ECHO {:050000}", 0)]);
+    let send = async {
+        while client.0.write_all(&input).await.is_ok() {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    assert!(timeout(3 * ServerConfig::default().client_timeout, send).await.is_ok());
+}
+
+/// A multiplexed client never pauses for long enough to end its pipeline.
+#[tokio::test(start_paused = true)]
+async fn client_that_keeps_sending_can_write_again_after_an_expired_write() {
+    for port in PORTS {
+        let [node] = Deployment::default().start_nodes().await;
+        let (reader, mut writer) = tokio::io::split(node.connect_to_port(port).0);
+        node.cut_off_store();
+        tokio::spawn(async move {
+            // Each `WAIT` holds back the writes behind it, which then expire.
+            let mut input =
+                encode_commands(&["SET a 1", "WAIT 1 0", "SET a 2", "WAIT 1 0", "SET a 3"]);
+            while writer.write_all(&input).await.is_ok() {
+                input = encode_commands(&[format!("SET b {:05000}", 0)]);
+                sleep(Duration::from_millis(100)).await;
+            }
+        });
+        let mut lines = BufReader::new(reader).lines();
+        let mut read_line =
+            async || lines.next_line().await.unwrap().expect("the connection stays open");
+        let receive = async {
+            while !read_line().await.contains("did not start") {}
+            node.backend.set_client_faults([]);
+            while read_line().await != "+OK" {}
+        };
+        assert!(timeout(Duration::from_secs(12), receive).await.is_ok(), "{port:?}");
+    }
+}
