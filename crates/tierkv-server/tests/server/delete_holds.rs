@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep};
 use crate::client::Client;
 use crate::harness::{Deployment, Node, start_single_node};
 
-const PORTS: [Port; 2] = [Port::Cluster, Port::Proxy];
+const PORTS: [Port; 3] = [Port::Cluster, Port::Proxy, Port::Shard];
 const IDLE_TIME: Duration = Duration::from_secs(1);
 const HOLD_DURATION: Duration = Duration::from_millis(250);
 
