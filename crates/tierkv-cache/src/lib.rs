@@ -6,7 +6,9 @@ mod ram;
 mod ssd;
 
 pub use directory::{CacheDirectory, DirectoryError};
-pub use disk::{Disk, DiskFaults, LocalDisk, MemoryDisk, ReadMethod, identify_location};
+pub use disk::{
+    Disk, DiskFaults, LocalDisk, MemoryDisk, ReadMethod, StallableDisk, identify_location,
+};
 pub use ram::{
     AppendHint, BloomProbe, FillVersion, FilterDemand, FilterHandle, FilterSlot, Guard,
     LockedIndex, Lookup, MetadataCache, MetadataKey, OwnedRow, PinnedFilters, PositionCounts,

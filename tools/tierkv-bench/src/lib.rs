@@ -20,6 +20,7 @@ mod sampler;
 mod socket;
 pub mod statistics;
 mod sweep;
+mod time_slots;
 pub mod topology;
 mod tracker;
 mod traffic;

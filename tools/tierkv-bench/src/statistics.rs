@@ -37,7 +37,7 @@ impl LatencyHistogram {
         self.0.add(&other.0).expect("all histograms have the same bounds");
     }
 
-    fn summarize(&self) -> Latency {
+    pub fn summarize(&self) -> Latency {
         let get_quantile_ms = |quantile| self.0.value_at_quantile(quantile) as f64 / 1000.0;
         Latency {
             p50_ms: get_quantile_ms(0.5),

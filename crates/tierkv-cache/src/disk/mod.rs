@@ -12,6 +12,7 @@ mod memory;
 mod reclaimer;
 #[cfg(target_os = "linux")]
 mod ring;
+mod stall;
 #[cfg(test)]
 mod tests;
 
@@ -29,6 +30,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 pub use local::{LocalDisk, ReadMethod, identify_location};
 pub use memory::{DiskFaults, DiskSnapshot, MemoryDisk};
+pub use stall::StallableDisk;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 pub const PAGE_BYTES: usize = 4096;

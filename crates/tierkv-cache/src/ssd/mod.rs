@@ -239,7 +239,7 @@ impl DiskCache {
             };
             file.find_row(device, key, access).await.unwrap_or_else(RowLookup::from_error)
         };
-        answer.record_outcome(device);
+        answer.record_outcome(device, access);
         answer
     }
 

@@ -48,7 +48,10 @@ impl<T> RowLookup<T> {
     }
 
     #[inline]
-    pub(super) fn record_outcome(&self, device: &Device) {
+    pub(super) fn record_outcome(&self, device: &Device, access: AccessKind) {
+        if matches!(self, Self::Hit(_)) && access != AccessKind::Read {
+            device.counts.load_hits_total.inc();
+        }
         match self {
             Self::Hit(_) => device.counts.hits_total.inc(),
             Self::Absent => device.counts.absences_total.inc(),
@@ -179,7 +182,7 @@ impl RowRead {
                 )
             }
         };
-        answer.record_outcome(device);
+        answer.record_outcome(device, access);
         answer
     }
 
@@ -201,7 +204,7 @@ impl RowRead {
             Ok(bytes) => self.find_row(key, access, &bytes, |record| record.to_record()),
             Err(error) => {
                 let answer = RowLookup::from_error(error);
-                answer.record_outcome(device);
+                answer.record_outcome(device, access);
                 answer
             }
         }

@@ -38,6 +38,8 @@ define_statistics! {
     pub(super) struct Counts {
         /// Lookups that found their row.
         hits_total,
+        /// The part of `hits_total` that writes and prefetches caused.
+        load_hits_total,
         /// Lookups that proved that a segment lacks the key.
         absences_total,
         /// Lookups that the cache could not answer.

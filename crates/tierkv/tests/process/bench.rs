@@ -57,12 +57,36 @@ fn tiers_counts_store_reads_of_rows_that_do_not_fit_the_caches() {
 }
 
 #[test]
+fn tiers_reports_the_roofline_and_stalls_the_disk() {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let arguments = "tiers --nodes 1 --ssd-size 12MiB --skew 0 --fetch-width 10 --read-rate 500 --write-rate 20 \
+                     --steady-phases 1 --backfill-size 0 --duration 3s --disk-stall 1s --json";
+    let output = create_bench_command(arguments, directory.path()).output().unwrap();
+    let log = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success(), "{log}");
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    let phases = report["phases"].as_array().unwrap();
+    assert!(phases.iter().map(|phase| &phase["phase"]).eq(["steady-1", "stall", "recovery-1"]));
+    assert!(phases[1]["trial"]["counters"]["disk_cache.bypasses_total"].as_f64() >= Some(1.0));
+    assert!(phases[1]["store_reads_per_fetch"].as_f64() > Some(0.5), "{}", phases[1]);
+    // Container runtimes deny io_uring.
+    if !log.contains("no roofline, which needs io_uring and direct I/O: Operation not permitted") {
+        let roofline = &phases[0]["roofline"];
+        // Of 10 rows, 2 are absent, and RAM holds at most a quarter of the others.
+        let read_count = roofline["disk_reads_per_fetch"].as_f64().unwrap();
+        assert!((2.0..=10.0).contains(&read_count), "{roofline}");
+        assert!(roofline["p99_ratio"].as_f64() > Some(0.0) && log.contains("roofline  ratio"));
+    }
+}
+
+#[test]
 fn invalid_options_give_one_line() {
     let directory = tempfile::tempdir().unwrap();
     for (arguments, expected) in [
         ("compare --system old=no-such-binary", "cannot run"),
         ("compare --system tierkv --system tierkv", "same label"),
         ("compare --seeds 4-1", "FIRST-LAST"),
+        ("tiers --disk-stall 20s", "half of --duration"),
         ("tiers --absent-share 2", "absent_share is 2"),
     ] {
         let error = run_to_error(&mut create_bench_command(arguments, directory.path()));

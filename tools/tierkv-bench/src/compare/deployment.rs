@@ -6,7 +6,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal};
 use rustix::time::ClockId;
 use serde_json::Value;
 
@@ -51,7 +51,7 @@ pub struct Deployment {
     program: Program,
     pub credentials: Credentials,
     pub cpus: CpuLayout,
-    addresses: Vec<SocketAddr>,
+    pub addresses: Vec<SocketAddr>,
     servers: Vec<Process>,
     create_server_command: Option<CommandFactory>,
     /// The stand-in, and its URL.
@@ -224,6 +224,10 @@ impl Deployment {
         let mut command = Command::new(words.next().context("--profile is empty")?);
         command.args(words);
         self.spawn_process(command, "profiler", &self.cpus.store).map(Profiler)
+    }
+
+    pub fn list_server_ids(&self) -> Vec<Pid> {
+        self.servers.iter().map(|server| Pid::from_child(&server.child)).collect()
     }
 
     pub fn check_running(&mut self) -> anyhow::Result<()> {

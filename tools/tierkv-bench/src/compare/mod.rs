@@ -5,12 +5,14 @@ mod deployment;
 mod idle_polling;
 mod options;
 mod page_cache;
+mod roofline;
 mod scratch_directory;
 mod search;
 mod summary;
 mod system;
 #[cfg(test)]
 mod tests;
+mod tier_report;
 mod tiers;
 mod trial;
 

@@ -1,21 +1,25 @@
-//! `tierkv bench tiers`: how many fetches wait for the store with the reference caches.
+//! `tierkv bench tiers`: how close fetches come to the disk's roofline with the reference caches, and
+//! how many wait for the store.
 
-use std::fmt;
 use std::ops::Range;
+use std::thread::ScopedJoinHandle;
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use clap::value_parser;
 use humantime::parse_duration;
-use serde::Serialize;
+use rustix::process::{Signal, kill_process};
 use serde_json::Value;
 
 use super::deployment::Deployment;
 use super::options::{CacheMode, MachineOptions, REFERENCE_DISK_SHARE};
 use super::print_report;
-use super::system::System;
+use super::roofline::{FetchPattern, Roofline, RooflineResult};
+use super::system::{Program, System};
+use super::tier_report::{PhaseResult, TierReport};
 use super::trial::{Experiment, Trial};
+use crate::earlier_writes::fetch_status;
 use crate::mixed::{Backfill, OfferedLoad, TableSpec, Workload};
 use crate::options::{RowType, SizeRange};
 
@@ -25,6 +29,9 @@ const BACKFILL_PIPELINE_LENGTH: usize = 100;
 const BACKFILL_PENDING_COUNT: usize = 8192;
 
 const FAILOVER_PHASE: &str = "failover";
+const STALL_PHASE: &str = "stall";
+/// A stall starts after this fraction of its phase.
+const STALL_DELAY_DIVISOR: u32 = 4;
 
 type Fault = fn(&mut Deployment) -> anyhow::Result<()>;
 
@@ -85,6 +92,13 @@ pub struct TierArgs {
     /// Number of phases before the backfill
     #[arg(long, default_value_t = 2, value_parser = value_parser!(u32).range(1..=10_000))]
     steady_phases: u32,
+    /// Send fetches all the time, instead of in turns with the disk roofline
+    #[arg(long)]
+    no_roofline: bool,
+    /// Then repeat the backfill, stall all nodes' disk operations for DURATION during it, and run as
+    /// many phases as before the first backfill
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    disk_stall: Option<Duration>,
     /// Then kill all nodes, restart them with their disks, and run as many phases as before the backfill
     #[arg(long)]
     restart: bool,
@@ -102,56 +116,6 @@ pub struct TierArgs {
     json: bool,
     #[command(flatten)]
     machine: MachineOptions,
-}
-
-#[derive(Serialize)]
-struct PhaseResult {
-    system: String,
-    phase: String,
-    /// Two estimates of the share of fetches that waited for the store. The first also counts other
-    /// delays, and the second also counts the rows that writes load.
-    slow_fetch_share: f64,
-    store_reads_per_fetch: f64,
-    store_reads_per_present_row: f64,
-    /// `store_reads_per_present_row` as a multiple of the ideal cache's, unless that misses nothing.
-    ideal_miss_ratio: Option<f64>,
-    ssd_written_bytes_per_node_and_day: f64,
-    /// After a restart: all downloads since then, as a multiple of the stored tables.
-    download_ratio: Option<f64>,
-    trial: Trial,
-}
-
-#[derive(Serialize)]
-struct TierReport {
-    workload: Workload,
-    /// The share of reads of present rows that miss a cache of the most popular rows. It includes the
-    /// first read of a row after each move of the hot set.
-    ideal_miss_share: f64,
-    phases: Vec<PhaseResult>,
-}
-
-impl PhaseResult {
-    fn new(system: &System, phase: String, trial: Trial, ideal_miss_share: f64) -> Self {
-        let (usage, counts) = (&trial.usage, &trial.run.total.counts);
-        let store_read_count = usage.get_counter("tree.block_fetches_total")
-            + usage.get_counter("tree.metadata_fetches_total")
-            - usage.get_counter("tree.non_read_fetches_total");
-        let miss_share = store_read_count / (counts.reads - counts.absent_reads) as f64;
-        let node_days = usage.server_cores.len() as f64 * trial.run.total.duration_s / 86_400.0;
-        Self {
-            system: system.label.clone(),
-            phase,
-            slow_fetch_share: (counts.fetches - counts.fetches_within_5ms) as f64
-                / counts.fetches as f64,
-            store_reads_per_fetch: store_read_count / counts.fetches as f64,
-            store_reads_per_present_row: miss_share,
-            ideal_miss_ratio: (ideal_miss_share > 0.0).then(|| miss_share / ideal_miss_share),
-            download_ratio: None,
-            ssd_written_bytes_per_node_and_day: usage.get_counter("disk_cache.written_bytes_total")
-                / node_days,
-            trial,
-        }
-    }
 }
 
 impl TierArgs {
@@ -174,6 +138,11 @@ impl TierArgs {
         faults
             .into_iter()
             .filter_map(|(is_selected, name, fault)| is_selected.then_some((name, fault)))
+    }
+
+    fn count_phases(&self) -> u32 {
+        let stall_phase_count = self.disk_stall.map_or(0, |_| 1 + self.steady_phases);
+        self.steady_phases * (1 + self.list_faults().count() as u32) + 2 + stall_phase_count
     }
 
     fn compute_ideal_miss_share(&self, table: &TableSpec) -> f64 {
@@ -214,7 +183,7 @@ impl TierArgs {
         let table = &mut workload.tables[0];
         let write_count = self.get_total_rate(self.write_rate)
             * self.duration.as_secs_f64()
-            * f64::from(self.steady_phases * (1 + self.list_faults().count() as u32) + 2);
+            * f64::from(self.count_phases());
         // A thread skips the spare rows that other threads write, and the number of replacements varies.
         let spare_rows_per_replacement = 1.5 * f64::from(self.machine.generator_cores);
         table.spare_row_count = TableSpec::round_row_count(
@@ -238,7 +207,7 @@ impl TierArgs {
     }
 
     /// Runs the steady traffic, beside a backfill of `backfill_count` of `backfill_rows`.
-    fn run_phase(
+    fn run_traffic(
         &self,
         experiment: &mut Experiment,
         backfill_rows: Range<u32>,
@@ -264,43 +233,148 @@ impl TierArgs {
         experiment.run_trial(load, None)
     }
 
+    /// Returns `None` where the ratios would mean nothing, because fetches wait for the store by design
+    /// or the system's disk reads are unknown, and where the machine cannot run the roofline.
+    fn create_roofline(
+        &self,
+        system: &System,
+        deployment: &Deployment,
+        row_bytes: usize,
+    ) -> Option<Roofline> {
+        let has_misses = self.all_rows || !self.turnover_period.is_zero();
+        if self.no_roofline || has_misses || !matches!(system.program, Program::Tierkv(_)) {
+            return None;
+        }
+        let rows_per_second = self.get_total_rate(self.read_rate);
+        let pattern = FetchPattern { rows_per_second, width: self.fetch_width, row_bytes };
+        let node_count = usize::from(self.machine.nodes);
+        let cpus = deployment.cpus.generator.iter().copied().cycle().take(node_count);
+        let byte_count = self.ssd_size.0 as usize * node_count;
+        Roofline::create(&self.machine.disk_dir, byte_count, cpus, pattern)
+            .inspect_err(|error| {
+                eprintln!("warning: no roofline, which needs io_uring and direct I/O: {error:#}")
+            })
+            .ok()
+    }
+
     fn measure_system(&self, system: &System, report: &mut TierReport) -> anyhow::Result<()> {
         let (workload, backfill_rows) = self.create_workload();
-        let mut backfill_count =
-            self.get_cached_row_count(&workload.tables[0]) * self.backfill_size;
-        let sizes = CacheMode::Reference.get_sizes(&workload);
-        let experiment = &mut Experiment::start(system, workload, sizes, &self.machine)?;
+        let backfill_count = self.get_cached_row_count(&workload.tables[0]) * self.backfill_size;
+        let row_bytes = workload.tables[0].get_row_bytes() as usize;
+        let (sizes, mut system) = (CacheMode::Reference.get_sizes(&workload), system.clone());
+        let create_flag =
+            |stall: Duration| format!("--disk-stall-on-signal={}ms", stall.as_millis());
+        system.flags.extend(self.disk_stall.map(create_flag));
+        let mut experiment = Experiment::start(&system, workload, sizes, &self.machine)?;
+        let roofline = self.create_roofline(&system, &experiment.deployment, row_bytes);
         // Reading all rows would not warm a cache that they do not fit; the first phases do that.
         experiment.load_rows(!self.all_rows)?;
-        let measure_phase = |experiment: &mut Experiment, name, backfill_count| {
-            let trial = self.run_phase(experiment, backfill_rows.clone(), backfill_count)?;
-            anyhow::Ok(PhaseResult::new(system, name, trial, report.ideal_miss_share))
-        };
+        let mut run = Run { args: self, system, experiment, roofline, backfill_rows, report };
         for number in 1..=self.steady_phases {
-            report.phases.push(measure_phase(experiment, format!("steady-{number}"), 0.0)?);
+            run.measure_phase(&format!("steady-{number}"), 0.0)?;
         }
-        while backfill_count > 0.0 {
-            let result = measure_phase(experiment, "backfill".into(), backfill_count)?;
-            let deferred_count = result.trial.run.total.counts.deferred_writes as f64;
-            report.phases.push(result);
-            ensure!(deferred_count < backfill_count, "the backfill made no progress in one phase");
-            backfill_count = deferred_count;
+        if backfill_count > 0.0 {
+            run.measure_backfill("backfill", backfill_count)?;
+            run.measure_phase("after", 0.0)?;
         }
-        if self.backfill_size > 0.0 {
-            report.phases.push(measure_phase(experiment, "after".into(), 0.0)?);
-        }
-        for (name, inject_fault) in self.list_faults() {
-            inject_fault(&mut experiment.deployment)?;
+        // A fault meets the whole read rate. Deleting the roofline's files now would delay fetches.
+        let _roofline = run.roofline.take();
+        if self.disk_stall.is_some() {
+            run.measure_backfill(STALL_PHASE, backfill_count)?;
             for number in 1..=self.steady_phases {
-                let result = measure_phase(experiment, format!("{name}-{number}"), 0.0)?;
-                let download_ratio =
-                    compute_download_ratio(&experiment.deployment.fetch_statuses())
-                        .filter(|_| name != FAILOVER_PHASE);
-                report.phases.push(PhaseResult { download_ratio, ..result });
+                run.measure_phase(&format!("recovery-{number}"), 0.0)?;
             }
         }
-        experiment.verify_rows()
+        for (name, inject_fault) in self.list_faults() {
+            inject_fault(&mut run.experiment.deployment)?;
+            for number in 1..=self.steady_phases {
+                run.measure_phase(&format!("{name}-{number}"), 0.0)?;
+                run.get_last_result().download_ratio =
+                    compute_download_ratio(&run.experiment.deployment.fetch_statuses())
+                        .filter(|_| name != FAILOVER_PHASE);
+            }
+        }
+        run.experiment.verify_rows()
     }
+}
+
+/// The phases of one system.
+struct Run<'a> {
+    args: &'a TierArgs,
+    system: System,
+    experiment: Experiment,
+    roofline: Option<Roofline>,
+    backfill_rows: Range<u32>,
+    report: &'a mut TierReport,
+}
+
+impl Run<'_> {
+    fn get_last_result(&mut self) -> &mut PhaseResult {
+        self.report.phases.last_mut().expect("a phase was measured")
+    }
+
+    /// Runs the phase `name`, and further ones until `backfill_count` rows are written.
+    fn measure_backfill(&mut self, mut name: &str, mut backfill_count: f64) -> anyhow::Result<()> {
+        loop {
+            self.measure_phase(name, backfill_count)?;
+            let deferred_count =
+                self.get_last_result().trial.run.total.counts.deferred_writes as f64;
+            if deferred_count == 0.0 {
+                return Ok(());
+            }
+            ensure!(deferred_count < backfill_count, "the backfill made no progress in one phase");
+            (name, backfill_count) = ("backfill", deferred_count);
+        }
+    }
+
+    fn measure_phase(&mut self, name: &str, backfill_count: f64) -> anyhow::Result<()> {
+        let measurements = self.run_phase(backfill_count, name == STALL_PHASE)?;
+        let result =
+            PhaseResult::new(&self.system, name.into(), measurements, self.report.ideal_miss_share);
+        self.report.phases.push(result);
+        Ok(())
+    }
+
+    fn run_phase(
+        &mut self,
+        backfill_count: f64,
+        has_stall: bool,
+    ) -> anyhow::Result<(Trial, Option<RooflineResult>)> {
+        let Self { args, experiment, roofline, backfill_rows, .. } = self;
+        let (deployment, duration) = (&experiment.deployment, args.duration);
+        let (addresses, credentials) =
+            (deployment.addresses.clone(), deployment.credentials.clone());
+        let server_ids = deployment.list_server_ids();
+        let count_hits = || {
+            let statuses =
+                addresses.iter().filter_map(|address| fetch_status(*address, &credentials));
+            statuses.map(|status| count_fetch_hits(&status)).sum()
+        };
+        let start_stall = || {
+            std::thread::sleep(duration / STALL_DELAY_DIVISOR);
+            server_ids.iter().try_for_each(|id| kill_process(*id, Signal::USR1))
+        };
+        experiment.session.alternates_with_roofline = roofline.is_some();
+        std::thread::scope(|scope| {
+            let stall_thread = has_stall.then(|| scope.spawn(start_stall));
+            let roofline_thread = (roofline.as_mut())
+                .map(|roofline| scope.spawn(|| roofline.measure_latency(duration, count_hits)));
+            let trial = args.run_traffic(experiment, backfill_rows.clone(), backfill_count)?;
+            join_thread(stall_thread).context("cannot start the disk stall")?;
+            let roofline = join_thread(roofline_thread).context("a read of the roofline failed")?;
+            Ok((trial, roofline.flatten()))
+        })
+    }
+}
+
+fn join_thread<T, E>(thread: Option<ScopedJoinHandle<'_, Result<T, E>>>) -> Result<Option<T>, E> {
+    thread.map(|thread| thread.join().expect("a thread of the phase panicked")).transpose()
+}
+
+/// Returns the rows that a node has found on its SSD for clients' reads.
+fn count_fetch_hits(status: &Value) -> f64 {
+    let get_counter = |name| status["disk_cache"][name].as_f64().unwrap_or(0.0);
+    get_counter("hits_total") - get_counter("load_hits_total")
 }
 
 /// Returns the bytes that the nodes have downloaded since their start, divided by those of their tables.
@@ -316,6 +390,13 @@ fn compute_download_ratio(statuses: &[Value]) -> Option<f64> {
 pub fn run_tier_scenario(args: &TierArgs) -> anyhow::Result<()> {
     ensure!(!args.duration.is_zero(), "--duration must be positive");
     ensure!((0.0..=100.0).contains(&args.backfill_size), "--backfill-size must be from 0 to 100");
+    if let Some(stall) = args.disk_stall {
+        ensure!(stall <= args.duration / 2, "--disk-stall must be at most half of --duration");
+        ensure!(
+            args.systems.iter().all(|system| matches!(system.program, Program::Tierkv(_))),
+            "--disk-stall needs tierkv nodes that this command starts"
+        );
+    }
     let (workload, _) = args.create_workload();
     workload.validate()?;
     args.systems.iter().try_for_each(System::check_program)?;
@@ -325,44 +406,4 @@ pub fn run_tier_scenario(args: &TierArgs) -> anyhow::Result<()> {
     let result =
         args.systems.iter().try_for_each(|system| args.measure_system(system, &mut report));
     print_report(&report, args.json).and(result)
-}
-
-impl fmt::Display for TierReport {
-    fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(
-            output,
-            "system       phase      fetches  over 5 ms  wait for store  reads that miss  to ideal  \
-             fetch p99 ms  errors  SSD GB/day  downloads"
-        )?;
-        let format_ratio =
-            |ratio: Option<f64>| ratio.map_or("-".into(), |ratio| format!("{ratio:.2}x"));
-        for result in &self.phases {
-            let total = &result.trial.run.total;
-            writeln!(
-                output,
-                "{:12} {:10} {:7} {:9.3}% {:14.3}% {:15.4}% {:>9} {:13.2} {:7} {:11.0} {:>10}",
-                result.system,
-                result.phase,
-                total.counts.fetches,
-                result.slow_fetch_share * 100.0,
-                result.store_reads_per_fetch.min(1.0) * 100.0,
-                result.store_reads_per_present_row * 100.0,
-                format_ratio(result.ideal_miss_ratio),
-                total.fetch_latency.p99_ms,
-                total
-                    .counts
-                    .read_errors
-                    .values()
-                    .chain(total.counts.write_errors.values())
-                    .sum::<u64>(),
-                result.ssd_written_bytes_per_node_and_day / 1e9,
-                format_ratio(result.download_ratio),
-            )?;
-        }
-        write!(
-            output,
-            "a cache of the most popular rows would miss {:.4}% per row",
-            self.ideal_miss_share * 100.0
-        )
-    }
 }

@@ -24,6 +24,8 @@ const MAX_VERIFIED_ROW_COUNT: usize = 50_000;
 pub struct Session {
     /// The caller updates it between phases.
     pub topology: Topology,
+    /// Whether traffic omits the fetches that are due in the disk roofline's time slots.
+    pub alternates_with_roofline: bool,
     workload: Workload,
     dataset: Dataset,
     credentials: Credentials,
@@ -44,6 +46,7 @@ impl Session {
         let dataset = Dataset::new(&workload);
         Ok(Self {
             topology,
+            alternates_with_roofline: false,
             workload,
             dataset,
             credentials,
@@ -103,14 +106,16 @@ impl Session {
         self.traffic_phase_count += 1;
         let seed = u64::from(self.workload.seed) << 32 | self.traffic_phase_count;
         let report = self.run_phase(load.duration, observer, |partition| {
-            Traffic::new(
+            let mut traffic = Traffic::new(
                 &self.dataset,
                 &self.workload,
                 partition,
                 load,
                 seed,
                 self.traffic_duration_s,
-            )
+            );
+            traffic.alternates_with_roofline = self.alternates_with_roofline;
+            traffic
         })?;
         self.traffic_duration_s += report.total.duration_s;
         Ok(report)

@@ -17,6 +17,7 @@ use super::workload::Workload;
 use crate::arrivals::Arrivals;
 use crate::options::SizeRange;
 use crate::statistics::add_count;
+use crate::time_slots::is_in_roofline_slot;
 use crate::worker::Schedule;
 
 /// Bounds the work between two polls, so that a generator that is behind still reads replies.
@@ -56,6 +57,7 @@ struct Stream {
 }
 
 pub struct Traffic<'a> {
+    pub alternates_with_roofline: bool,
     dataset: &'a Dataset,
     workload: &'a Workload,
     partition: Partition,
@@ -117,6 +119,7 @@ impl<'a> Traffic<'a> {
         let get_late_limit = |rate: f64| (rate * load.duration.as_secs_f64() / 100.0).ceil() as u64;
         let weights = workload.tables.iter().zip(0..);
         Self {
+            alternates_with_roofline: false,
             dataset,
             workload,
             partition,
@@ -310,6 +313,12 @@ impl<'a> Traffic<'a> {
         while operation_count < MAX_OPERATIONS_PER_CALL
             && let Some(start_ns) = stream.arrivals.take_due(due_ns, 0, &mut self.random)
         {
+            if self.alternates_with_roofline
+                && stream.kind == StreamKind::Fetches
+                && is_in_roofline_slot(now_ns - start_ns)
+            {
+                continue;
+            }
             let length = self.random.random_range(stream.length.min..=stream.length.max);
             if is_full || now_ns - start_ns > FAILURE_LATENCY_NS {
                 record_unsent_pipeline(checker, stream.kind, length);

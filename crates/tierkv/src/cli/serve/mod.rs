@@ -1,14 +1,16 @@
 //! `tierkv serve`: one node on real threads, sockets, disk and S3.
 
 mod config;
+mod disk_stall;
 mod prefault;
 mod reload;
 mod resident_memory;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use tierkv_cache::LocalDisk;
+use tierkv_cache::{Disk, LocalDisk};
 use tierkv_cluster::UdpNetwork;
 use tierkv_node::node::Node;
 use tierkv_runtime::{Env, EventLoops, TaskClass};
@@ -32,6 +34,9 @@ pub struct ServeArgs {
     /// Check the settings, print them as TOML, and exit
     #[arg(long)]
     print_config: bool,
+    /// For `bench tiers --disk-stall`: each SIGUSR1 stalls this node's disk operations for DURATION
+    #[arg(long, hide = true, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    disk_stall_on_signal: Option<Duration>,
 }
 
 pub fn run_serve(
@@ -58,8 +63,9 @@ pub fn run_serve(
     }
     // The main thread waits for signals, accepts connections and answers HTTP requests.
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let result =
-        runtime.block_on(run_node(loops.clone(), &options, config, read_settings, log_level));
+    let stall_duration = args.disk_stall_on_signal;
+    let node = run_node(loops.clone(), &options, config, read_settings, log_level, stall_duration);
+    let result = runtime.block_on(node);
     // Tasks still use the timers of other threads, and a hung disk must not delay the exit.
     std::mem::forget((runtime, loops));
     result
@@ -71,6 +77,7 @@ async fn run_node(
     config: ServeConfig,
     read_settings: SettingsReader,
     log_level: LogLevelHandle,
+    stall_duration: Option<Duration>,
 ) -> Result<()> {
     let ServeConfig { node: node_config, network, peer_listen, budget, read_method } = config;
     let env = Env::with_executor(loops.clone());
@@ -89,7 +96,10 @@ async fn run_node(
                 checked_backend.monitor_lifecycle_rules()
             );
         });
-        let disk = LocalDisk::new(&options.cache_dir, read_method);
+        let mut disk: Arc<dyn Disk> = LocalDisk::new(&options.cache_dir, read_method);
+        if let Some(duration) = stall_duration {
+            disk = disk_stall::stall_on_signal(&env, disk, duration)?;
+        }
         let start = Node::start(env.clone(), node_config, backend, disk, Arc::new(peers));
         anyhow::Ok(env.spawn(TaskClass::Control, start).await?)
     };
