@@ -66,7 +66,9 @@ async fn read_row(cache: &DiskCache, arguments: &Arguments, row_number: u64) {
         RowLookup::Hit(record) => check_value(row_number, record.get_value()),
         RowLookup::Absent => panic!("row {row_number} exists"),
         // The statistics count it. It happens only if the disk stalls past the lookup timeout.
-        RowLookup::Miss | RowLookup::Overloaded => tokio::task::yield_now().await,
+        RowLookup::Miss | RowLookup::Stalled | RowLookup::Overloaded => {
+            tokio::task::yield_now().await
+        }
     }
 }
 

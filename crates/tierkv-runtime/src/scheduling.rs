@@ -7,6 +7,8 @@ use std::time::Duration;
 pub enum ThreadClass {
     /// Answers peers within microseconds. It preempts all the others.
     Peer,
+    /// Passes an event loop's SSD reads to the kernel. It preempts that loop, so that the disk starts early.
+    ReadSubmitter,
     /// Serves client connections.
     EventLoop,
 }
@@ -26,7 +28,7 @@ pub fn set_thread_class(class: ThreadClass) {
         return;
     }
     let time_slice = match class {
-        ThreadClass::Peer => Duration::from_micros(100),
+        ThreadClass::Peer | ThreadClass::ReadSubmitter => Duration::from_micros(100),
         ThreadClass::EventLoop => Duration::from_micros(500),
     };
     attributes.sched_runtime = time_slice.as_nanos() as u64;

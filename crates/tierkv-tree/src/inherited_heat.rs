@@ -203,6 +203,12 @@ impl Tree {
         heats
     }
 
+    /// Returns whether a compaction step that starts now could not tell which of its rows are hot.
+    pub fn is_heat_unavailable(&self) -> bool {
+        self.source.context.disk_cache.is_bypassed()
+            || self.source.deferred_heat.lock().latest_tree.strong_count() > 0
+    }
+
     /// Marks `replaced` as dead in the background. This version must have the ingested run.
     pub(crate) fn mark_replaced_rows(&self, replaced: ReplacedRows) {
         self.source.deferred_heat.lock().queue.extend(replaced.0);

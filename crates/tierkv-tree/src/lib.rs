@@ -39,6 +39,7 @@ mod run_builder;
 mod scan;
 mod scrub;
 mod source;
+mod stalled_lookup;
 mod statistics;
 mod suspects;
 mod tree;

@@ -211,7 +211,7 @@ impl Tree {
     }
 
     /// Returns false if the widest available filter of `segment` excludes `position`.
-    async fn check_filter(
+    pub(crate) async fn check_filter(
         &self,
         segment: &ListedSegment,
         position: Position,
@@ -248,7 +248,7 @@ impl Tree {
             return Ok(None);
         }
         // The SSD needs no filter.
-        if let Some(record) = self.get_from_disk(&segment.info, key, access).await? {
+        if let Some(record) = self.get_from_disk(segment, key, access).await? {
             return Ok(record);
         }
         may_contain?;
@@ -262,7 +262,7 @@ impl Tree {
         key: Key<'_>,
         access: Access,
     ) -> Result<Option<Record>, ReadError> {
-        if let Some(record) = self.get_from_disk(&segment.info, key, access).await? {
+        if let Some(record) = self.get_from_disk(segment, key, access).await? {
             return Ok(record);
         }
         if !Box::pin(self.check_filter(segment, key.position, access)).await? {
@@ -293,24 +293,25 @@ impl Tree {
         self.get_row_first(segment, key, access).await
     }
 
-    /// Returns what `segment` holds for `key`, if the SSD knows.
+    /// Returns what `segment` holds for `key`, if the SSD knows or has stalled.
     #[inline]
     async fn get_from_disk(
         &self,
-        segment: &SegmentInfo,
+        segment: &ListedSegment,
         key: Key<'_>,
         access: Access,
     ) -> Result<Option<Option<Record>>, ReadError> {
         let disk_cache = &self.source.context.disk_cache;
-        let mut earlier_answer = access.disk_answer.filter(|(id, _)| *id == segment.id);
+        let mut earlier_answer = access.disk_answer.filter(|(id, _)| *id == segment.info.id);
         loop {
             let answer = match earlier_answer.take() {
                 Some((_, RowLookup::Absent)) => RowLookup::Absent,
                 Some((_, RowLookup::Miss)) => RowLookup::Miss,
+                Some((_, RowLookup::Stalled)) => RowLookup::Stalled,
                 Some((_, RowLookup::Overloaded)) => RowLookup::Overloaded,
                 _ => {
                     disk_cache
-                        .get_row_for(self.source.namespace, segment.id, key, access.kind)
+                        .get_row_for(self.source.namespace, segment.info.id, key, access.kind)
                         .await
                 }
             };
@@ -318,6 +319,9 @@ impl Tree {
                 RowLookup::Hit(record) => return Ok(Some(Some(record))),
                 RowLookup::Absent => return Ok(Some(None)),
                 RowLookup::Miss => return Ok(None),
+                RowLookup::Stalled => {
+                    return Box::pin(self.get_during_stall(segment, key, access)).await.map(Some);
+                }
                 RowLookup::Overloaded => {}
             }
             // A client may send deletes and never read their replies, so a load retries until its deadline.
@@ -331,7 +335,7 @@ impl Tree {
     }
 
     /// Reads the one block of `segment` that can hold `key`, and caches the outcome on the SSD.
-    async fn get_from_store(
+    pub(crate) async fn get_from_store(
         &self,
         segment: &SegmentInfo,
         key: Key<'_>,
@@ -357,12 +361,14 @@ impl Tree {
             }
             has_position |= record.get_position() == key.position;
             if has_position && record.get_key() == key {
-                disk_cache.insert_row_for(source.namespace, id, record, access.kind);
+                if access.caches_row {
+                    disk_cache.insert_row_for(source.namespace, id, record, access.kind);
+                }
                 return Ok(Some(record.to_record()));
             }
         }
         source.context.counters.false_positive_fetches_total.inc();
-        if !has_position {
+        if !has_position && access.caches_row {
             disk_cache.insert_absent(source.namespace, id, key.position);
         }
         Ok(None)

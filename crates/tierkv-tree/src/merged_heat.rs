@@ -3,6 +3,7 @@
 //! A step reads the heat of each input segment once. Flushes that mark its rows after that record the
 //! marks here, and they are applied to the output as well.
 
+use std::io::ErrorKind;
 use std::iter::Peekable;
 use std::ops::RangeInclusive;
 use std::sync::{Arc, Weak};
@@ -159,8 +160,13 @@ impl<'a> MergedHeat<'a> {
 
 async fn read_input_heat(source: &Source, segment: SegmentId) -> InputHeat {
     let result = source.context.disk_cache.list_heats(source.namespace, segment).await;
-    // If the heat is unknown, every row gets the time of a newly written one to be read.
-    let default_heat = if result.is_ok() { UNUSED_HEAT } else { UNREAD_HEAT };
+    let default_heat = match &result {
+        Ok(_) => UNUSED_HEAT,
+        // The file is intact, so any row may be hot, and a slow disk caches no unread row.
+        Err(error) if error.kind() == ErrorKind::TimedOut => COLD_HEAT,
+        // Every row gets the time of a newly written one to be read.
+        Err(_) => UNREAD_HEAT,
+    };
     InputHeat { segment, rows: result.unwrap_or_default().into_iter().peekable(), default_heat }
 }
 

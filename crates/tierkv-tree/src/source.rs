@@ -29,6 +29,8 @@ pub(crate) struct Access {
     pub priority: Priority,
     pub deadline: Option<Instant>,
     pub fills_caches: bool,
+    /// Whether a row that a lookup fetches is offered to the SSD.
+    pub caches_row: bool,
     pub kind: AccessKind,
     /// The answer that the SSD has already given this lookup for one segment.
     pub disk_answer: Option<(SegmentId, RowLookup<()>)>,
@@ -39,6 +41,7 @@ impl Access {
         priority: Priority::Compaction,
         deadline: None,
         fills_caches: false,
+        caches_row: false,
         kind: AccessKind::Load,
         disk_answer: None,
     };
@@ -49,6 +52,7 @@ impl Access {
             priority: Priority::Read,
             deadline: Some(deadline),
             fills_caches: true,
+            caches_row: true,
             kind: AccessKind::Read,
             disk_answer: None,
         }
@@ -166,7 +170,8 @@ impl Source {
         self.context.counters.metadata_fetches_total.inc();
         self.count_non_read_fetch(access);
         let bytes = self.fetch(id, range.clone(), access, verify).await?;
-        if access.fills_caches {
+        // A bypassed SSD probably has the block, and copies would fill the buffer of its inserts.
+        if access.fills_caches && !self.context.disk_cache.is_bypassed() {
             self.cache_metadata(id, range.start, &bytes);
         }
         Ok(bytes)

@@ -3,8 +3,12 @@
 use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
 
 use super::driver::{Completion, KernelQueue, MAX_READS_IN_FLIGHT};
+use super::submitter::Submitter;
 
 const IOCB_CMD_PREAD: u16 = 0;
 const IOCB_FLAG_RESFD: u32 = 1;
@@ -37,13 +41,19 @@ struct Event {
     second_result: i64,
 }
 
-pub(super) struct AioQueue {
-    context: libc::c_ulong,
+struct Context {
+    id: libc::c_ulong,
     /// Never read: each completion is a new edge for epoll, and the 64-bit counter cannot fill.
     event_file: OwnedFd,
+    /// The requests that the kernel has refused.
+    refusals: Mutex<Vec<Completion>>,
+}
+
+pub(super) struct AioQueue {
+    context: Arc<Context>,
     requests: Vec<Request>,
-    request_addresses: Vec<usize>,
     events: Box<[Event]>,
+    submitter: Submitter<Vec<Request>>,
 }
 
 fn convert_result(result: libc::c_long) -> io::Result<usize> {
@@ -52,34 +62,26 @@ fn convert_result(result: libc::c_long) -> io::Result<usize> {
 
 impl AsRawFd for AioQueue {
     fn as_raw_fd(&self) -> RawFd {
-        self.event_file.as_raw_fd()
+        self.context.event_file.as_raw_fd()
     }
 }
 
-impl AioQueue {
-    /// Adds the requests that the kernel refuses to `completions`.
-    fn submit_requests(&mut self, completions: &mut Vec<Completion>) {
-        let pointers = self.requests.iter_mut().map(std::ptr::from_mut);
-        self.request_addresses.clear();
-        self.request_addresses.extend(pointers.map(<*mut Request>::expose_provenance));
+impl Context {
+    fn submit_requests(&self, mut requests: Vec<Request>) {
+        let pointers = Vec::from_iter(requests.iter_mut().map(std::ptr::from_mut));
         let mut index = 0;
-        while let addresses @ [_, ..] = &self.request_addresses[index..] {
-            // SAFETY: The addresses are those of `requests`, which the kernel copies during the call.
-            let result = unsafe {
-                libc::syscall(
-                    libc::SYS_io_submit,
-                    self.context,
-                    addresses.len(),
-                    addresses.as_ptr(),
-                )
-            };
+        while let rest @ [_, ..] = &pointers[index..] {
+            // SAFETY: The pointers are those of `requests`, which the kernel copies during the call.
+            let result =
+                unsafe { libc::syscall(libc::SYS_io_submit, self.id, rest.len(), rest.as_ptr()) };
             index += convert_result(result).unwrap_or_else(|error| {
                 let number = error.raw_os_error().unwrap_or(libc::EIO);
-                completions.push((self.requests[index].token as usize, -i64::from(number)));
+                self.refusals.lock().push((requests[index].token as usize, -i64::from(number)));
+                // SAFETY: The call takes no pointer.
+                unsafe { libc::eventfd_write(self.event_file.as_raw_fd(), 1) };
                 1
             });
         }
-        self.requests.clear();
     }
 }
 
@@ -101,13 +103,10 @@ impl KernelQueue for AioQueue {
             libc::syscall(libc::SYS_io_setup, MAX_READS_IN_FLIGHT, &raw mut context)
         })?;
         let events = vec![Event::default(); MAX_READS_IN_FLIGHT].into();
-        Ok(Self {
-            context,
-            event_file,
-            requests: Vec::new(),
-            request_addresses: Vec::new(),
-            events,
-        })
+        let context = Arc::new(Context { id: context, event_file, refusals: Mutex::default() });
+        let shared_context = context.clone();
+        let submitter = Submitter::start(move |batch| shared_context.submit_requests(batch))?;
+        Ok(Self { context, requests: Vec::new(), events, submitter })
     }
 
     unsafe fn push_read(
@@ -126,7 +125,7 @@ impl KernelQueue for AioQueue {
             length: buffer.len() as u64,
             offset,
             flags: IOCB_FLAG_RESFD,
-            event_file: self.event_file.as_raw_fd() as u32,
+            event_file: self.context.event_file.as_raw_fd() as u32,
             ..Request::default()
         });
     }
@@ -134,14 +133,14 @@ impl KernelQueue for AioQueue {
     fn submit_and_reap(&mut self, completions: &mut Vec<Completion>) -> io::Result<()> {
         if !self.requests.is_empty() {
             // Any completion makes `event_file` readable, which causes another call.
-            self.submit_requests(completions);
-            return Ok(());
+            return self.submitter.queue_batch(std::mem::take(&mut self.requests));
         }
+        completions.append(&mut self.context.refusals.lock());
         let (events, timeout) = (&mut self.events, libc::timespec { tv_sec: 0, tv_nsec: 0 });
         // SAFETY: The kernel writes at most `events.len()` events.
         let event_count = convert_result(unsafe {
             let (length, output) = (events.len(), events.as_mut_ptr());
-            libc::syscall(libc::SYS_io_getevents, self.context, 0usize, length, output, &timeout)
+            libc::syscall(libc::SYS_io_getevents, self.context.id, 0usize, length, output, &timeout)
         })?;
         let events = events[..event_count].iter();
         completions.extend(events.map(|event| (event.token as usize, event.result)));
@@ -149,10 +148,10 @@ impl KernelQueue for AioQueue {
     }
 }
 
-impl Drop for AioQueue {
+impl Drop for Context {
     /// Destroying a context waits for its reads, which a hung disk never completes.
     fn drop(&mut self) {
-        let context = self.context;
+        let context = self.id;
         // SAFETY: The context is not used again.
         let destroy = move || unsafe { libc::syscall(libc::SYS_io_destroy, context) };
         // Without a thread, the context lasts until the process exits.

@@ -1,4 +1,4 @@
-//! Asynchronous reads on a single-threaded runtime, with no thread hand-off.
+//! Asynchronous reads on a single-threaded runtime.
 //!
 //! A driver task owns the kernel's queue and the buffers in flight, so a cancelled read is harmless.
 //! It runs after the tasks that queued reads, and so submits all their reads in one system call.
@@ -47,7 +47,8 @@ pub(super) trait KernelQueue: AsRawFd + Send + Sync + Sized + 'static {
         token: usize,
     );
 
-    /// Submits the pushed reads and adds the finished ones to `completions`, without waiting.
+    /// Passes the pushed reads to its [`super::submitter::Submitter`], and adds the finished ones to
+    /// `completions`. It never blocks.
     fn submit_and_reap(&mut self, completions: &mut Vec<Completion>) -> io::Result<()>;
 }
 

@@ -13,6 +13,8 @@ mod reclaimer;
 #[cfg(target_os = "linux")]
 mod ring;
 mod stall;
+#[cfg(target_os = "linux")]
+mod submitter;
 #[cfg(test)]
 mod tests;
 

@@ -3,16 +3,38 @@
 use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsRawFd, RawFd};
+use std::sync::Arc;
+use std::time::Duration;
 
 use io_uring::{IoUring, opcode, types};
 
 use super::driver::{Completion, KernelQueue, MAX_READS_IN_FLIGHT};
+use super::submitter::Submitter;
 
-pub(super) struct RingQueue(IoUring);
+/// The kernel refuses a submission while it lacks memory.
+const RETRY_DELAY: Duration = Duration::from_millis(1);
+
+pub(super) struct RingQueue {
+    /// Only this value uses its queues. The submitter only makes system calls.
+    ring: Arc<IoUring>,
+    pushed_count: usize,
+    /// Takes the number of entries to submit.
+    submitter: Submitter<usize>,
+}
+
+fn submit_entries(ring: &Arc<IoUring>, mut entry_count: usize) {
+    while entry_count > 0 && Arc::strong_count(ring) > 1 {
+        // SAFETY: The call has no argument, and `push_read` has the conditions for its entries.
+        match unsafe { ring.submitter().enter::<libc::sigset_t>(entry_count as u32, 0, 0, None) } {
+            Ok(submitted_count @ 1..) => entry_count -= submitted_count,
+            _ => std::thread::sleep(RETRY_DELAY),
+        }
+    }
+}
 
 impl AsRawFd for RingQueue {
     fn as_raw_fd(&self) -> RawFd {
-        self.0.as_raw_fd()
+        self.ring.as_raw_fd()
     }
 }
 
@@ -24,7 +46,10 @@ impl KernelQueue for RingQueue {
         // Cooperative completion does not interrupt the worker. It needs Linux 5.19.
         // Deferred completion is no faster and loses wake-ups: see `journal/disk-reads.md`.
         let ring = IoUring::builder().setup_coop_taskrun().build(entry_count);
-        ring.or_else(|_| IoUring::new(entry_count)).map(Self)
+        let ring = Arc::new(ring.or_else(|_| IoUring::new(entry_count))?);
+        let shared_ring = ring.clone();
+        let submitter = Submitter::start(move |count| submit_entries(&shared_ring, count))?;
+        Ok(Self { ring, pushed_count: 0, submitter })
     }
 
     unsafe fn push_read(
@@ -37,20 +62,20 @@ impl KernelQueue for RingQueue {
         let read =
             opcode::Read::new(types::Fd(file), buffer.as_mut_ptr().cast(), buffer.len() as u32);
         let entry = read.offset(offset).build().user_data(token as u64);
-        // SAFETY: The caller keeps the file and the buffer valid.
-        unsafe { self.0.submission().push(&entry) }
+        // SAFETY: The caller keeps the file and the buffer valid, and `self` is the queue's only user.
+        unsafe { self.ring.submission_shared().push(&entry) }
             .expect("the queue has MAX_READS_IN_FLIGHT slots");
+        self.pushed_count += 1;
     }
 
     fn submit_and_reap(&mut self, completions: &mut Vec<Completion>) -> io::Result<()> {
-        let mut result = Ok(());
-        while result.is_ok() && !self.0.submission().is_empty() {
-            result = self.0.submit().map(drop);
+        if self.pushed_count > 0 {
+            self.submitter.queue_batch(std::mem::take(&mut self.pushed_count))?;
         }
-        // `EBUSY` lasts until completions are reaped.
-        let entries = self.0.completion();
+        // SAFETY: `self` is the queue's only user.
+        let entries = unsafe { self.ring.completion_shared() };
         completions
             .extend(entries.map(|entry| (entry.user_data() as usize, entry.result().into())));
-        result
+        Ok(())
     }
 }

@@ -178,3 +178,28 @@ async fn deleted_file_is_truncated_only_after_its_last_handle_closes() {
     };
     tokio::time::timeout(std::time::Duration::from_secs(60), test).await.unwrap();
 }
+
+/// The kernel charges a read to the thread that passes it to the device, and only that thread can block.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn calling_thread_passes_no_read_to_the_device() {
+    const READ_COUNT: u64 = 1000;
+    let get_read_bytes = |path| -> u64 {
+        let text = std::fs::read_to_string(path).unwrap();
+        text.lines().find_map(|line| line.strip_prefix("read_bytes: ")).unwrap().parse().unwrap()
+    };
+    for read_method in [ReadMethod::IoUring, ReadMethod::Aio] {
+        // The default temporary directory may be in RAM.
+        let program = std::env::current_exe().unwrap();
+        let directory = tempfile::tempdir_in(program.parent().unwrap()).unwrap();
+        let file = LocalDisk::new(directory.path(), read_method).create_file("a").await.unwrap();
+        file.write_pages(0, PageBuffer::from_padded(b"page")).await.unwrap();
+        let initial_bytes =
+            ["/proc/thread-self/io", "/proc/self/io"].map(|path| (path, get_read_bytes(path)));
+        try_join_all((0..READ_COUNT).map(|_| file.read_pages(0, 1))).await.unwrap();
+        let [thread_page_count, process_page_count] =
+            initial_bytes.map(|(path, bytes)| (get_read_bytes(path) - bytes) / PAGE_BYTES as u64);
+        assert!(process_page_count >= READ_COUNT, "{read_method:?}: {process_page_count}");
+        assert!(thread_page_count < READ_COUNT / 2, "{read_method:?}: {thread_page_count}");
+    }
+}

@@ -16,6 +16,9 @@ use super::health::ReadCounts;
 
 /// Fewer concurrent lookups are in the device, not in a queue.
 const QUEUEING_LOOKUP_COUNT: usize = 256;
+/// No fewer lookups are an overload, however slow the disk or the CPU is. The server starts a command
+/// beside up to 1,024 lookups, and the command has up to 1,024 of its own.
+const MIN_LOOKUP_LIMIT: usize = 2048;
 /// The period over which the completion rate is measured. A shorter burst is never refused.
 const WINDOW_DURATION: Duration = Duration::from_millis(100);
 /// A window with this many slow reads says nothing about the rate of the disk.
@@ -84,7 +87,9 @@ impl Admission {
                 || counts.slow_count >= window.start_counts.slow_count + MIN_STALLED_READ_COUNT;
             window.lookup_limit = match has_stalled {
                 true => usize::MAX,
-                false => (timely_count as f64 * MAX_QUEUE_DELAY.div_duration_f64(elapsed)) as usize,
+                false => MIN_LOOKUP_LIMIT.max(
+                    (timely_count as f64 * MAX_QUEUE_DELAY.div_duration_f64(elapsed)) as usize,
+                ),
             };
             (window.start, window.start_counts) = (now, counts);
         }

@@ -149,8 +149,12 @@ impl Appender {
             Some(kind) => Err(kind.into()),
             None => self.append_to_log(&segment, &pending).await,
         };
-        if result.is_err() {
-            device.counts.dropped_inserts_total.inc_by(pending.len() as u64);
+        match result {
+            Err(error) if error.kind() == io::ErrorKind::TimedOut => {
+                return self.queue_segment(segment);
+            }
+            Err(_) => _ = device.counts.dropped_inserts_total.inc_by(pending.len() as u64),
+            Ok(()) => {}
         }
         segment.remove_pending(&pending);
     }

@@ -18,7 +18,8 @@ use crate::disk::PAGE_BYTES;
 const LIST_BYTES_PER_READ: usize = 2 * PAGE_BYTES;
 const CONCURRENT_READ_COUNT: usize = 8;
 
-/// Returns the position and the level of each cached row of `segment`, by position.
+/// Returns the position and the level of each cached row of `segment`, by position. A row that is
+/// in both the extract and the log appears once, with its higher level.
 pub(super) async fn list_levels(
     device: &Device,
     segment: &Segment,
@@ -48,13 +49,23 @@ pub(super) async fn list_levels(
     let (mut rows, mut recent_rows) = (Vec::new(), recent_rows.into_iter().peekable());
     for row in list.unwrap_or_default().iter_rows() {
         while let Some(recent_row) = recent_rows.next_if(|(position, _)| *position < row.position) {
-            rows.push(recent_row);
+            push_row(&mut rows, recent_row);
         }
-        rows.push((row.position, get_level(row.ordinal)));
+        push_row(&mut rows, (row.position, get_level(row.ordinal)));
         yield_if_due(0).await;
     }
-    rows.extend(recent_rows);
+    recent_rows.for_each(|row| push_row(&mut rows, row));
     Ok(rows)
+}
+
+#[inline]
+fn push_row(rows: &mut Vec<(Position, u8)>, (position, level): (Position, u8)) {
+    match rows.last_mut() {
+        Some((last_position, last_level)) if *last_position == position => {
+            *last_level = level.max(*last_level);
+        }
+        _ => rows.push((position, level)),
+    }
 }
 
 /// Passes the index in `positions` and the level of each cached row at one of them to `update`, and

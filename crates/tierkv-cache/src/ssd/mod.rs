@@ -234,10 +234,11 @@ impl DiskCache {
                 record_probe("cache.lookup_refused");
                 break 'answer RowLookup::Overloaded;
             };
-            let Ok(Some(file)) = segment.load_file(device, ReadClass::Lookup).await else {
-                break 'answer RowLookup::Miss;
-            };
-            file.find_row(device, key, access).await.unwrap_or_else(RowLookup::from_error)
+            match segment.load_file(device, ReadClass::Lookup).await {
+                Ok(Some(file)) => file.find_row(device, key, access).await,
+                result => result.map(|_| RowLookup::Miss),
+            }
+            .unwrap_or_else(RowLookup::from_error)
         };
         answer.record_outcome(device, access);
         answer
@@ -433,6 +434,9 @@ impl DiskCache {
     ) {
         let Some(Components { storage, evictor, write_buffer, .. }) = &self.0 else { return };
         rows.iter_mut().for_each(|(_, heat)| *heat = UNUSED_HEAT.max(*heat));
+        let read_rows = rows.iter().filter(|(_, heat)| *heat >= COLD_HEAT);
+        let read_bytes: usize =
+            read_rows.map(|(row, _)| Item::Row(*row).get_encoded_length()).sum();
         let write = async {
             storage.list_directory().await?;
             let segment = storage.catalog.admit_segment(key).filter(|segment| segment.is_written());
@@ -446,8 +450,11 @@ impl DiskCache {
                 None => Ok(()),
             }
         };
-        // The device has counted and logged any error, and the rows are merely not cached.
-        let _ = Box::pin(write).await;
+        // The device has counted and logged any other error, and the rows are merely not cached.
+        if Box::pin(write).await.is_err_and(|error| error.kind() == io::ErrorKind::TimedOut) {
+            storage.device.counts.skipped_bytes_total.inc_by(read_bytes as u64);
+            storage.device.counts.skipped_read_bytes_total.inc_by(read_bytes as u64);
+        }
     }
 
     /// Passes each cached row in `positions` to `visit`, in no order and possibly twice. Returns
@@ -574,6 +581,11 @@ impl DiskCache {
     /// Returns whether reads bypass the disk, or its writes were slow lately.
     pub fn is_slow(&self) -> bool {
         self.get_storage().is_some_and(|storage| storage.device.is_slow())
+    }
+
+    /// Returns whether reads bypass the disk.
+    pub fn is_bypassed(&self) -> bool {
+        self.get_storage().is_some_and(|storage| storage.device.read_queue.is_bypassed())
     }
 
     /// Returns the average latency of recent lookups, each counted as at most 50 ms.

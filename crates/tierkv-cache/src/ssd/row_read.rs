@@ -28,6 +28,8 @@ pub enum RowLookup<T = Record> {
     Absent,
     /// The cache does not know.
     Miss,
+    /// The disk did not respond in time. It may hold the row.
+    Stalled,
     /// The disk has too many reads queued. Fail the read: the object store would cost far more.
     Overloaded,
 }
@@ -39,12 +41,17 @@ impl<T> RowLookup<T> {
             Self::Hit(row) => RowLookup::Hit(convert_row(row)),
             Self::Absent => RowLookup::Absent,
             Self::Miss => RowLookup::Miss,
+            Self::Stalled => RowLookup::Stalled,
             Self::Overloaded => RowLookup::Overloaded,
         }
     }
 
     pub(super) fn from_error(error: io::Error) -> Self {
-        if error.kind() == io::ErrorKind::ResourceBusy { Self::Overloaded } else { Self::Miss }
+        match error.kind() {
+            io::ErrorKind::ResourceBusy => Self::Overloaded,
+            io::ErrorKind::TimedOut => Self::Stalled,
+            _ => Self::Miss,
+        }
     }
 
     #[inline]
@@ -55,7 +62,7 @@ impl<T> RowLookup<T> {
         match self {
             Self::Hit(_) => device.counts.hits_total.inc(),
             Self::Absent => device.counts.absences_total.inc(),
-            Self::Miss => device.counts.misses_total.inc(),
+            Self::Miss | Self::Stalled => device.counts.misses_total.inc(),
             Self::Overloaded => device.counts.overloads_total.inc(),
         };
     }
@@ -153,7 +160,7 @@ impl RowRead {
                 RowLookup::Hit(Ok(output)) => return Some(output),
                 RowLookup::Hit(Err(record)) => RowLookup::Hit(record),
                 RowLookup::Absent => RowLookup::Absent,
-                RowLookup::Miss | RowLookup::Overloaded => RowLookup::Miss,
+                RowLookup::Miss | RowLookup::Stalled | RowLookup::Overloaded => RowLookup::Miss,
             });
         None
     }

@@ -76,7 +76,7 @@ define_statistics! {
         forced_agings_total,
         /// Rows that were offered to the cache and not stored.
         dropped_inserts_total,
-        /// Rows of new segments that were not cached because the disk was behind.
+        /// Rows of new segments and of warm-ups that were not cached because the disk was behind.
         skipped_bytes_total,
         /// The part of `skipped_bytes_total` that had been read.
         skipped_read_bytes_total,

@@ -21,6 +21,9 @@ use crate::namespace::Namespace;
 const MAX_RUNNING_COMPACTION_COUNT: usize = 4;
 /// A compaction for erasure is spread over time, but reads at least this many bytes per second.
 const MIN_ERASURE_RATE: f64 = 32e6;
+/// How long one compaction waits in all for the SSD's heat, and how often it checks.
+const MAX_HEAT_WAIT: Duration = Duration::from_secs(30);
+const HEAT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Asks for a merge of all runs.
 pub(super) struct FullCompactionRequest {
@@ -177,8 +180,24 @@ impl Namespace {
         mut permit: Option<SemaphorePermit<'_>>,
         signals: &Signals,
     ) -> (Compaction, bool) {
-        let mut is_retry = false;
+        let (mut is_retry, mut heat_wait) = (false, Duration::ZERO);
         loop {
+            if permit.is_none() {
+                permit = self.engine.compaction_permits.acquire().await.ok();
+            }
+            // Neither an erasure nor a writer ever waits for the SSD.
+            if heat_wait < MAX_HEAT_WAIT
+                && !is_for_erasure
+                && !signals.is_interrupted.load(Ordering::Relaxed)
+                && self
+                    .get_tree()
+                    .is_ok_and(|tree| tree.is_heat_unavailable() && !tree.has_excess_runs())
+            {
+                record_probe("engine.compaction_waits_for_heat");
+                (permit, heat_wait) = (None, heat_wait + HEAT_CHECK_INTERVAL);
+                sleep(HEAT_CHECK_INTERVAL).await;
+                continue;
+            }
             match self.run_compaction_step(&compaction, permit.take()).await {
                 Ok(false) => return (compaction, true),
                 Ok(true) => {
@@ -231,10 +250,6 @@ impl Namespace {
         compaction: &Compaction,
         permit: Option<SemaphorePermit<'_>>,
     ) -> Result<bool, EngineError> {
-        let permit = match permit {
-            None => self.engine.compaction_permits.acquire().await.ok(),
-            permit => permit,
-        };
         let uploads = self.create_upload_scope();
         let compaction = compaction.with_ledger_key(self.ledger.get_recording_key().copied());
         let edit =

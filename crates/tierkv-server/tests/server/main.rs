@@ -39,6 +39,7 @@ mod proxy;
 mod proxy_deadlines;
 mod proxy_limits;
 mod security;
+mod slow_disk;
 mod slow_stores;
 mod sockets;
 mod ssd_reads;

@@ -125,10 +125,7 @@ impl Tree {
     /// Returns a number that rises whenever the SSD may have lost hot rows.
     fn get_loss_count(&self) -> u64 {
         let disk = self.source.context.disk_cache.get_statistics();
-        disk.skipped_read_bytes_total
-            + disk.checksum_failures_total
-            + disk.errors_total
-            + disk.bypasses_total
+        disk.skipped_read_bytes_total + disk.checksum_failures_total + disk.errors_total
     }
 
     /// Returns whether a sweep for lost rows is postponed. It needs the current summaries.
@@ -152,6 +149,10 @@ impl Tree {
             return true;
         }
         let mut is_due = std::mem::replace(&mut progress.loss_counts[0], loss_count) != loss_count;
+        // A pass would take every file for missing, and download rows that the disk cannot write.
+        if self.source.context.disk_cache.is_bypassed() {
+            return false;
+        }
         if progress.loss_counts[1] != loss_count && progress.next_sweep_time <= Some(now) {
             // A sweep reads as much of the SSD as a save of all summaries.
             progress.next_sweep_time = Some(now + self.get_heat_cycle_duration());

@@ -3,6 +3,7 @@
 mod caching;
 mod compaction;
 mod damage;
+mod disk_stall;
 mod failed_warm_up;
 mod filters;
 mod harness;

@@ -76,7 +76,7 @@ async fn count_hits(cache: &DiskCache, id: SegmentId, rows: &[Record]) -> usize 
     let mut hit_count = 0;
     for row in rows {
         let answer = cache.get_row(NAMESPACE, id, row.get_key()).await;
-        if answer != RowLookup::Miss {
+        if !matches!(answer, RowLookup::Miss | RowLookup::Stalled) {
             assert_eq!(answer, RowLookup::Hit(row.clone()));
             hit_count += 1;
         }

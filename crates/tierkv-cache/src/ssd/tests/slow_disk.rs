@@ -125,3 +125,32 @@ async fn large_rows_are_read_two_megabytes_at_a_time() {
         (8, Duration::from_millis(40))
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn inserts_survive_a_write_that_times_out() {
+    let (disk, id) = (MemoryDisk::new(1), create_id(1));
+    let (cache, rows) = (open_filled_cache(&disk, id).await, create_rows(id, 100..110, 500));
+    disk.set_faults(DiskFaults { latency: HANG, ..DiskFaults::default() });
+    rows.iter().for_each(|row| cache.insert_row(NAMESPACE, id, row.view()));
+    sleep(Duration::from_secs(15)).await;
+    disk.set_faults(DiskFaults::default());
+    sleep(Duration::from_secs(15)).await;
+    assert_eq!(
+        (cache.get_statistics().pending_bytes, count_hits(&cache, id, &rows).await),
+        (0, 10)
+    );
+}
+
+/// A sweep would take the second copy for an older version, and mark both as dead.
+#[tokio::test(start_paused = true)]
+async fn row_in_both_extract_and_log_is_listed_once_with_its_higher_level() {
+    let id = create_id(1);
+    let (cache, rows) =
+        (open_filled_cache(&MemoryDisk::new(1), id).await, [create_row(id, 7, 500)]);
+    cache.insert_row(NAMESPACE, id, rows[0].view());
+    cache.flush().await;
+    assert_eq!(count_hits(&cache, id, &rows).await, 1);
+    let heats = cache.list_heats(NAMESPACE, id).await.unwrap();
+    assert_eq!(heats.len(), 100);
+    assert!(heats.contains(&(rows[0].get_position(), READ_HEAT)));
+}

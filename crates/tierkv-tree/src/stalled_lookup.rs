@@ -1,0 +1,69 @@
+//! The lookup of a row for which the SSD gave no answer in time. See `journal/disk-stalls.md`.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::future::{Either, select};
+use tierkv_cache::RowLookup;
+use tierkv_format::{Key, Record};
+use tierkv_runtime::instrument::record_probe;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::error::ReadError;
+use crate::probe::Probe;
+use crate::run::ListedSegment;
+use crate::source::Access;
+use crate::tree::Tree;
+
+/// These retries are also the probes that end a bypass while every connection waits.
+const DISK_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+impl Tree {
+    /// Returns what `segment` holds for `key`, from the store or the SSD, whichever answers first. The
+    /// store alone serves only a fraction of the SSD's read rate.
+    pub(crate) async fn get_during_stall(
+        &self,
+        segment: &ListedSegment,
+        key: Key<'_>,
+        access: Access,
+    ) -> Result<Option<Record>, ReadError> {
+        record_probe("tree.lookup_during_stall");
+        let store_read = pin!(async {
+            // After a filter in RAM, a GET of the stored one would cost more than the block's.
+            let has_passed = matches!(self.probe_segment(segment, key.position), Probe::Passed(_));
+            if !has_passed && !self.check_filter(segment, key.position, access).await? {
+                return Ok(None);
+            }
+            // The SSD probably holds the row already.
+            self.get_from_store(&segment.info, key, Access { caches_row: false, ..access }).await
+        });
+        match select(store_read, pin!(self.retry_disk_read(segment, key, access))).await {
+            Either::Left((Err(error @ ReadError::Unavailable(_)), disk_read)) => {
+                let deadline = access.deadline.unwrap_or_else(Instant::now);
+                timeout_at(deadline, disk_read).await.ok().flatten().ok_or(error)
+            }
+            Either::Left((result, _)) => result,
+            Either::Right((Some(record), _)) => Ok(record),
+            Either::Right((None, store_read)) => store_read.await,
+        }
+    }
+
+    /// Waits until the SSD responds, and returns what `segment` holds for `key` if the SSD knows.
+    async fn retry_disk_read(
+        &self,
+        segment: &ListedSegment,
+        key: Key<'_>,
+        access: Access,
+    ) -> Option<Option<Record>> {
+        let (disk_cache, namespace) = (&self.source.context.disk_cache, self.source.namespace);
+        loop {
+            sleep(DISK_RETRY_DELAY).await;
+            match disk_cache.get_row_for(namespace, segment.info.id, key, access.kind).await {
+                RowLookup::Hit(record) => return Some(Some(record)),
+                RowLookup::Absent => return Some(None),
+                RowLookup::Miss => return None,
+                RowLookup::Stalled | RowLookup::Overloaded => {}
+            }
+        }
+    }
+}
