@@ -9,6 +9,7 @@ use tierkv_runtime::{Env, MemoryPool, Reservation};
 use tierkv_store::Store;
 
 use crate::compaction::MergePolicy;
+use crate::stalled_lookup::CONCURRENT_STORE_READ_COUNT;
 use crate::statistics::{Counters, TreeStatistics};
 use crate::warm_up::WarmUpRegistry;
 
@@ -79,6 +80,7 @@ pub struct TreeContext {
     has_disk_cache: bool,
     has_paged_filters: AtomicBool,
     pub(crate) filter_load_permits: Arc<tokio::sync::Semaphore>,
+    pub(crate) stalled_read_permits: tokio::sync::Semaphore,
     /// The downloaded rows of warm-ups, until the SSD has them.
     warm_up_memory: MemoryPool,
     warm_up_memory_queue: tokio::sync::Mutex<()>,
@@ -108,6 +110,7 @@ impl TreeContext {
             counters: Counters::default(),
             has_paged_filters: AtomicBool::new(false),
             filter_load_permits: Arc::new(tokio::sync::Semaphore::new(FILTER_LOAD_CONCURRENCY)),
+            stalled_read_permits: tokio::sync::Semaphore::new(CONCURRENT_STORE_READ_COUNT),
             warm_up_memory_queue: Default::default(),
             memory_queue: Default::default(),
             warm_ups: WarmUpRegistry::default(),

@@ -4,9 +4,10 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::{Either, select};
-use tierkv_cache::RowLookup;
+use tierkv_cache::{AccessKind, RowLookup};
 use tierkv_format::{Key, Record};
 use tierkv_runtime::instrument::record_probe;
+use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::error::ReadError;
@@ -17,6 +18,12 @@ use crate::tree::Tree;
 
 /// These retries are also the probes that end a bypass while every connection waits.
 const DISK_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The reads of a node that use the store in place of the SSD at once: about as many as the store has in
+/// flight. The others wait in arrival order, and once only. In the store's queue a lookup would wait again
+/// for each of its GETs, and would delay the reads of cold rows.
+pub(crate) const CONCURRENT_STORE_READ_COUNT: usize = 256;
+/// With less time left, a read would probably waste its GETs.
+const MIN_STORE_READ_DURATION: Duration = Duration::from_millis(150);
 
 impl Tree {
     /// Returns what `segment` holds for `key`, from the store or the SSD, whichever answers first. The
@@ -28,7 +35,13 @@ impl Tree {
         access: Access,
     ) -> Result<Option<Record>, ReadError> {
         record_probe("tree.lookup_during_stall");
+        let deadline = access.deadline.unwrap_or_else(Instant::now);
         let store_read = pin!(async {
+            let _permit = match access.kind {
+                AccessKind::Read => Some(self.acquire_store_permit(deadline).await?),
+                // The store has a separate queue for these.
+                AccessKind::Load | AccessKind::Overwrite => None,
+            };
             // After a filter in RAM, a GET of the stored one would cost more than the block's.
             let has_passed = matches!(self.probe_segment(segment, key.position), Probe::Passed(_));
             if !has_passed && !self.check_filter(segment, key.position, access).await? {
@@ -39,12 +52,24 @@ impl Tree {
         });
         match select(store_read, pin!(self.retry_disk_read(segment, key, access))).await {
             Either::Left((Err(error @ ReadError::Unavailable(_)), disk_read)) => {
-                let deadline = access.deadline.unwrap_or_else(Instant::now);
                 timeout_at(deadline, disk_read).await.ok().flatten().ok_or(error)
             }
             Either::Left((result, _)) => result,
             Either::Right((Some(record), _)) => Ok(record),
             Either::Right((None, store_read)) => store_read.await,
+        }
+    }
+
+    async fn acquire_store_permit(
+        &self,
+        deadline: Instant,
+    ) -> Result<SemaphorePermit<'_>, ReadError> {
+        let permit = self.source.context.stalled_read_permits.acquire();
+        match timeout_at(deadline - MIN_STORE_READ_DURATION, permit).await {
+            Ok(permit) => Ok(permit.expect("the semaphore is never closed")),
+            Err(_) => Err(ReadError::Unavailable(
+                "the SSD is not responding, and too many reads wait for the object store".into(),
+            )),
         }
     }
 

@@ -104,7 +104,8 @@ pub async fn measure_warm_up(arguments: Arguments) {
     fixture.restart(disk_bytes).await;
     load.measure_hit_ratio(&fixture, Duration::from_secs(arguments.steady_seconds)).await;
     let steady_ratio = load.measure_hit_ratio(&fixture, Duration::from_secs(10)).await;
-    while let Some(edit) = fixture.tree.save_heat(fixture.allocator.clone()).await.unwrap() {
+    while let Some(edit) = fixture.tree.save_heat(fixture.allocator.clone(), || None).await.unwrap()
+    {
         fixture.publish(edit).await;
     }
     let summaries = fixture.tree.get_manifest().heat_summaries;

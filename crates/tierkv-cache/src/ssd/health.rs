@@ -17,6 +17,7 @@ const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(3200);
 const RELAPSE_DURATION: Duration = Duration::from_secs(10);
 /// A bypass that has lasted this long is no longer taken for a single stall.
 const MAX_STALL_DURATION: Duration = Duration::from_secs(1);
+const RECOVERY_DURATION: Duration = Duration::from_secs(2);
 
 /// The reads since a first slow one.
 struct Window {
@@ -58,6 +59,11 @@ impl ReadHealth {
     pub fn may_recover_soon(&self, now: Instant) -> bool {
         !self.is_bypassed(now)
             || self.first_bypass_start.is_some_and(|start| now - start < MAX_STALL_DURATION)
+    }
+
+    /// Returns whether reads that a bypass has delayed may still be queued.
+    pub fn is_recovering(&self, now: Instant) -> bool {
+        self.bypass_end.is_some_and(|end| now < end + RECOVERY_DURATION)
     }
 
     /// Records that a read is overdue. Returns whether that starts a bypass.

@@ -231,6 +231,10 @@ impl DiskCache {
             let Some(_permit) =
                 device.admission.try_admit(env, || device.read_queue.get_read_counts())
             else {
+                // The backlog of a stall is no overload.
+                if device.read_queue.is_recovering() {
+                    break 'answer RowLookup::Stalled;
+                }
                 record_probe("cache.lookup_refused");
                 break 'answer RowLookup::Overloaded;
             };
@@ -544,12 +548,13 @@ impl DiskCache {
         if let Some((device, segment)) = self.find_segment(namespace, id) {
             Box::pin(marks::update_levels(device, &segment, positions, update)).await?;
         }
-        match self.get_storage() {
-            Some(storage) if !storage.catalog.is_admitted(SegmentKey { namespace, id }) => {
-                Err(io::ErrorKind::NotFound.into())
-            }
-            _ => Ok(()),
-        }
+        if self.is_removed(namespace, id) { Err(io::ErrorKind::NotFound.into()) } else { Ok(()) }
+    }
+
+    /// Returns whether the removal of the segment's file has started.
+    pub fn is_removed(&self, namespace: NamespaceId, id: SegmentId) -> bool {
+        self.get_storage()
+            .is_some_and(|storage| !storage.catalog.is_admitted(SegmentKey { namespace, id }))
     }
 
     /// Prepares [`Self::apply_ram_heat`] for a few dozen `positions`.

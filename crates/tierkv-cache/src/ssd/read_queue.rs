@@ -92,6 +92,10 @@ impl ReadQueue {
         self.health.lock().may_recover_soon(Instant::now())
     }
 
+    pub fn is_recovering(&self) -> bool {
+        self.health.lock().is_recovering(Instant::now())
+    }
+
     pub fn get_read_counts(&self) -> ReadCounts {
         let (timely_count, slow_count) =
             (self.counts.timely_reads_total.get(), self.counts.slow_reads_total.get());

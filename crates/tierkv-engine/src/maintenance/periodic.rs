@@ -63,7 +63,9 @@ impl Namespace {
 
     async fn save_heat(self: &Arc<Self>) -> Result<(), EngineError> {
         let uploads = self.create_upload_scope();
-        let edit = self.get_tree()?.save_heat(uploads.clone()).await?;
+        let namespace = self.clone();
+        let get_latest_tree = move || namespace.get_tree().ok();
+        let edit = self.get_tree()?.save_heat(uploads.clone(), get_latest_tree).await?;
         match edit {
             Some(edit) => self.publish_edit(edit, uploads).await,
             None => Ok(()),

@@ -54,6 +54,12 @@ impl HeatSummaries {
             || later_ranges.any(|range| overlaps(range, &info.get_positions()))
     }
 
+    fn has_wider_info(&self, new: &HeatInfo) -> bool {
+        self.list_infos_in(&new.get_positions()).iter().any(|info| {
+            info.first_position < new.first_position || info.last_position > new.last_position
+        })
+    }
+
     fn insert_info(&mut self, new: &HeatInfo) {
         self.infos.retain(|info| !overlaps(&info.get_positions(), &new.get_positions()));
         let index = self.infos.partition_point(|info| info.last_position < new.first_position);
@@ -80,7 +86,8 @@ impl HeatSummaries {
     /// its range were discarded since then, `new` is dropped.
     pub fn replace(&mut self, new: &HeatInfo, purge_count: usize, removed_ids: &[SegmentId]) {
         self.infos.retain(|info| !removed_ids.contains(&info.object.id));
-        if self.is_outdated(new, purge_count) {
+        // A summary that remains in its range is a purge's copy of a wider one.
+        if self.is_outdated(new, purge_count) || self.has_wider_info(new) {
             record_probe("tree.heat_summary_outdated");
         } else {
             self.insert_info(new);

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tierkv_cache::{COLD_HEAT, DEAD_HEAT, SegmentHeat};
 use tierkv_format::heat_summary::HeatInfo;
 use tierkv_format::{Position, SegmentId};
+use tierkv_runtime::instrument::record_probe;
 use tierkv_runtime::{TaskClass, yield_if_due};
 use tokio::time::Instant;
 
@@ -19,7 +20,7 @@ use crate::context::SegmentAllocator;
 use crate::edit::{Change, TreeEdit};
 use crate::error::ReadError;
 use crate::reader::list_segments;
-use crate::run::intersect;
+use crate::run::{intersect, overlaps};
 use crate::source::{Access, Source};
 use crate::tree::Tree;
 use crate::writer::Uploader;
@@ -37,6 +38,8 @@ const CHANGE_DIVISOR: usize = 32;
 const CHANGE_SPEEDUP: u32 = 4;
 /// Keeps the encoding and decoding of one section within a slice of the event loop.
 const MAX_SECTION_ROW_COUNT: usize = 8192;
+/// The versions of the tree that the save of one range uses at most.
+const MAX_TREE_COUNT: usize = 1024;
 
 /// Decides which range to save next, so that an idle namespace reads and writes nothing.
 #[derive(Default)]
@@ -149,9 +152,12 @@ impl Tree {
 
     /// Uploads the heat summary of one range, unless it would change nothing. Call it only after
     /// [`Self::warm_up_step`] has finished, or a cold cache replaces a good summary.
+    ///
+    /// If a compaction removes cache files of this version, the save continues on `get_latest_tree`.
     pub async fn save_heat(
         self: &Arc<Self>,
         allocator: Arc<dyn SegmentAllocator>,
+        get_latest_tree: impl Fn() -> Option<Arc<Self>> + Send + Sync + 'static,
     ) -> Result<Option<TreeEdit>, ReadError> {
         if !self.source.context.has_disk_cache() {
             return Ok(None);
@@ -162,7 +168,25 @@ impl Tree {
             return Ok(None);
         };
         let uploader = Uploader::new(self.source.clone(), allocator);
-        let task = self.clone().save_heat_range(uploader, ranges[index].clone());
+        // After the tree has grown, an old summary spans several ranges, which replace it together.
+        let old_infos = self.heat.list_infos_in(&ranges[index]);
+        let is_saved = |range: &&RangeInclusive<Position>| {
+            **range == ranges[index]
+                || old_infos.iter().any(|info| overlaps(&info.get_positions(), range))
+        };
+        let (tree, saved_ranges) =
+            (self.clone(), Vec::from_iter(ranges.iter().filter(is_saved).cloned()));
+        let task = async move {
+            let mut edit = TreeEdit::default();
+            for positions in saved_ranges {
+                let Some(builder) = tree.collect_heat(&positions, &get_latest_tree).await? else {
+                    return Ok(None);
+                };
+                tree.upload_summary(&uploader, positions, builder, &mut edit).await?;
+            }
+            edit.removed.dedup();
+            Ok((!edit.changes.is_empty()).then_some(edit))
+        };
         self.source.context.env.spawn(TaskClass::Background, task).await
     }
 
@@ -172,34 +196,58 @@ impl Tree {
         info.filter(|info| !self.source.suspects.lock().is_damaged(info.object.id))
     }
 
-    async fn save_heat_range(
-        self: Arc<Self>,
-        uploader: Uploader,
+    /// Adds the summary of `positions` to `edit`, unless the tree has an equal one.
+    async fn upload_summary(
+        &self,
+        uploader: &Uploader,
         positions: RangeInclusive<Position>,
-    ) -> Result<Option<TreeEdit>, ReadError> {
-        let SummaryBuilder { summary, row_counts } = self.collect_heat(&positions).await?;
+        SummaryBuilder { summary, row_counts }: SummaryBuilder,
+        edit: &mut TreeEdit,
+    ) -> Result<(), ReadError> {
         let bytes = summary.to_bytes();
         if self.find_heat_info(&positions).is_some_and(|info| info.object.is_intact(&bytes)) {
-            return Ok(None);
+            return Ok(());
         }
         let object = uploader.upload_object(bytes).await?;
-        let removed = self.heat.list_objects_in(&positions);
+        let removed_ids = self.heat.list_objects_in(&positions);
         let (first_position, last_position) = positions.into_inner();
         let info =
             HeatInfo { first_position, last_position, object, row_counts: row_counts.into() };
-        let changes = vec![Change::ReplaceHeat {
-            info,
-            purge_count: self.heat.purge_count,
-            removed_ids: removed.clone(),
-        }];
-        Ok(Some(TreeEdit { added: vec![object.id], removed, changes, ..TreeEdit::default() }))
+        edit.added.push(object.id);
+        edit.removed.extend(&removed_ids);
+        let purge_count = self.heat.purge_count;
+        edit.changes.push(Change::ReplaceHeat { info, purge_count, removed_ids });
+        Ok(())
     }
 
-    /// Merges the heat of all runs, holding that of one segment of each.
+    /// Returns `None` if cache files were removed, and no later tree has replaced them.
     async fn collect_heat(
+        self: &Arc<Self>,
+        positions: &RangeInclusive<Position>,
+        get_latest_tree: &(impl Fn() -> Option<Arc<Self>> + Sync),
+    ) -> Result<Option<SummaryBuilder>, ReadError> {
+        let (mut tree, mut positions) = (self.clone(), positions.clone());
+        let mut builder = SummaryBuilder::default();
+        for _ in 0..MAX_TREE_COUNT {
+            let Some(next_position) = tree.add_sections(&positions, &mut builder).await? else {
+                return Ok(Some(builder));
+            };
+            record_probe("tree.heat_save_overtaken");
+            match get_latest_tree().filter(|latest| !Arc::ptr_eq(latest, &tree)) {
+                Some(latest) => (tree, positions) = (latest, next_position..=*positions.end()),
+                None => break,
+            }
+        }
+        Ok(None)
+    }
+
+    /// Merges the heat of all runs, holding that of one segment of each. If it meets a segment whose
+    /// cache file was removed, it returns the first of `positions` that it has not added.
+    async fn add_sections(
         &self,
         positions: &RangeInclusive<Position>,
-    ) -> Result<SummaryBuilder, ReadError> {
+        builder: &mut SummaryBuilder,
+    ) -> Result<Option<Position>, ReadError> {
         let source = &self.source;
         let mut inputs = Vec::new();
         let mut section_ends = Vec::new();
@@ -214,7 +262,7 @@ impl Tree {
         section_ends.sort_unstable();
         section_ends.dedup();
 
-        let mut builder = SummaryBuilder::default();
+        let mut next_position = *positions.start();
         for last_position in section_ends {
             let mut section_rows = Vec::new();
             for (run_index, (segments, rows, positions)) in inputs.iter_mut().enumerate() {
@@ -223,6 +271,9 @@ impl Tree {
                 {
                     // A summary of a disk that cannot be read would forget the hot rows.
                     let cached_rows = source.list_cached_heats(segment.id).await?;
+                    if source.context.disk_cache.is_removed(source.namespace, segment.id) {
+                        return Ok(Some(next_position));
+                    }
                     for (index, &(position, heat)) in cached_rows.iter().enumerate() {
                         const PREFETCH_COUNT: usize = 32;
                         if index % PREFETCH_COUNT == 0 {
@@ -248,7 +299,8 @@ impl Tree {
                 builder.add_section(&SegmentHeat::from_rows(rows.iter().copied()));
                 yield_if_due(size_of_val(rows)).await;
             }
+            next_position = last_position.saturating_add(1);
         }
-        Ok(builder)
+        Ok(None)
     }
 }

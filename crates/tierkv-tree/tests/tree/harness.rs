@@ -144,7 +144,7 @@ impl Harness {
 
     /// Returns whether a summary was published.
     pub async fn save_heat(&mut self) -> bool {
-        let edit = self.tree.save_heat(self.allocator.clone()).await.unwrap();
+        let edit = self.tree.save_heat(self.allocator.clone(), || None).await.unwrap();
         edit.inspect(|edit| self.publish(edit)).is_some()
     }
 

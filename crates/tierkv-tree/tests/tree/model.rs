@@ -103,8 +103,12 @@ impl Simulation {
         match self.heat_edit.take() {
             Some(edit) => self.harness.publish(&edit),
             None => {
-                self.heat_edit =
-                    self.harness.tree.save_heat(self.harness.allocator.clone()).await.unwrap()
+                self.heat_edit = self
+                    .harness
+                    .tree
+                    .save_heat(self.harness.allocator.clone(), || None)
+                    .await
+                    .unwrap()
             }
         }
     }

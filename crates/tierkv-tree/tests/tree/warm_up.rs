@@ -101,7 +101,7 @@ async fn summary_keeps_the_rows_of_a_concurrent_flush() {
     let (mut harness, hot_rows, _) = create_tree_with_heat(1000).await;
     let (old_tree, mut edits) = (harness.tree.clone(), Vec::new());
     harness.flush(hot_rows[..500].to_vec()).await;
-    while let Some(edit) = old_tree.save_heat(harness.allocator.clone()).await.unwrap() {
+    while let Some(edit) = old_tree.save_heat(harness.allocator.clone(), || None).await.unwrap() {
         edits.push(edit);
     }
     edits.iter().for_each(|edit| harness.publish(edit));
@@ -109,6 +109,39 @@ async fn summary_keeps_the_rows_of_a_concurrent_flush() {
     harness.reopen_on_disk(&MemoryDisk::new(2), SMALL_CAPACITY_BYTES).await;
     harness.warm_up().await;
     assert_eq!(harness.count_gets(&hot_rows).await, 0);
+}
+
+fn count_summary_rows(tree: &Tree) -> u64 {
+    tree.get_manifest().heat_summaries.iter().flat_map(|info| &info.row_counts).sum()
+}
+
+#[tokio::test(start_paused = true)]
+async fn summaries_keep_their_rows_when_a_growing_tree_divides_their_ranges() {
+    let (mut harness, hot_rows, _) = create_tree_with_heat(1000).await;
+    let count_summaries = |tree: &Tree| tree.get_manifest().heat_summaries.len();
+    let initial_count = count_summaries(&harness.tree);
+    harness.flush(create_strings(20_000..50_000, &"v".repeat(570))).await;
+    while harness.save_heat().await {
+        let row_count = count_summary_rows(&harness.tree);
+        assert!(row_count as usize > hot_rows.len() * 99 / 100, "{row_count}");
+    }
+    assert!(count_summaries(&harness.tree) > initial_count);
+}
+
+#[tokio::test(start_paused = true)]
+async fn save_continues_on_the_latest_tree_after_a_compaction_removes_its_files() {
+    let (mut harness, _, _) = create_tree_with_heat(1000).await;
+    harness.assert_records(&create_rows("value")[1000..2000]).await;
+    let old_tree = harness.tree.clone();
+    harness.compact_fully().await;
+    loop {
+        let latest_tree = harness.tree.clone();
+        let save = old_tree.save_heat(harness.allocator.clone(), move || Some(latest_tree.clone()));
+        let Some(edit) = save.await.unwrap() else { break };
+        harness.publish(&edit);
+    }
+    let row_count = count_summary_rows(&harness.tree);
+    assert!((1980..=2000).contains(&row_count), "{row_count}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -126,7 +159,9 @@ async fn concurrent_save_and_merge_leave_exactly_the_named_objects() {
             harness.context.disk_cache.flush().await;
         }
         let mut edits = Vec::new();
-        while let Some(edit) = harness.tree.save_heat(harness.allocator.clone()).await.unwrap() {
+        while let Some(edit) =
+            harness.tree.save_heat(harness.allocator.clone(), || None).await.unwrap()
+        {
             edits.push(edit);
         }
         assert!(!edits.is_empty());
@@ -370,7 +405,8 @@ async fn erasure_removes_a_deleted_key_from_the_summaries_and_keeps_the_other_ro
     // These summaries are computed before the erasure, and published after it.
     harness.assert_records(&create_rows("value")[500..1000]).await;
     let mut late_edits = Vec::new();
-    while let Some(edit) = harness.tree.save_heat(harness.allocator.clone()).await.unwrap() {
+    while let Some(edit) = harness.tree.save_heat(harness.allocator.clone(), || None).await.unwrap()
+    {
         late_edits.push(edit);
     }
     assert!(is_summarized(&harness));

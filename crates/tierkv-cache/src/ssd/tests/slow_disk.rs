@@ -154,3 +154,15 @@ async fn row_in_both_extract_and_log_is_listed_once_with_its_higher_level() {
     assert_eq!(heats.len(), 100);
     assert!(heats.contains(&(rows[0].get_position(), READ_HEAT)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn backlog_after_a_bypass_is_not_refused_as_an_overload() {
+    let (disk, id) = (MemoryDisk::new(1), create_id(1));
+    let cache = open_filled_cache(&disk, id).await;
+    disk.set_faults(DiskFaults { latency: HANG, ..DiskFaults::default() });
+    run_lookups(&cache, id, 400).await;
+    disk.set_faults(DiskFaults { service_time: Duration::from_micros(180), ..Default::default() });
+    // It panics on a refusal.
+    let (hit_count, _) = run_lookups(&cache, id, 1000).await;
+    assert!((5000..9000).contains(&hit_count), "{hit_count}");
+}
