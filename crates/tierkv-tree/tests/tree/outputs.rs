@@ -63,7 +63,7 @@ async fn unknown_record_or_frame_kind_is_an_error_and_never_damage() {
     const FRAME_KIND_OFFSET: usize = 8;
     const RECORD_FLAGS_OFFSET: usize = 17;
     for (offset, kind) in
-        [(RECORD_FLAGS_OFFSET, 7), (RECORD_FLAGS_OFFSET, 0x81), (FRAME_KIND_OFFSET, 99)]
+        [(RECORD_FLAGS_OFFSET, 0x67), (RECORD_FLAGS_OFFSET, 0x81), (FRAME_KIND_OFFSET, 99)]
     {
         let (mut harness, record) =
             (Harness::new(1, create_small_config()), create_string("key", "value"));
