@@ -4,7 +4,9 @@
 //! each child; a leaf with more than [`MAX_LEAF_BYTES`] has one entry.
 
 use std::ops::Range;
-use std::sync::Arc;
+
+// It has no weak references, so `make_mut` needs no locked instruction.
+use triomphe::Arc;
 
 const MAX_SLOT_COUNT: usize = 32;
 /// Copying a branch updates the reference count of each child.
@@ -23,7 +25,6 @@ pub struct Entry<'a> {
 }
 
 /// A slot is an entry of a leaf, or a child of a branch.
-#[derive(Default)]
 #[repr(C)]
 struct Node {
     slot_count: usize,
@@ -32,7 +33,15 @@ struct Node {
     bytes: Vec<u8>,
     /// The running total of the slots' sizes: bytes in a leaf, and entries in a branch.
     ends: [u32; MAX_SLOT_COUNT],
+    /// `u64::MAX` in unused slots, so that a search has no unpredictable loop exit.
     keys: [u64; MAX_SLOT_COUNT],
+}
+
+impl Default for Node {
+    fn default() -> Self {
+        let (ends, keys) = ([0; MAX_SLOT_COUNT], [u64::MAX; MAX_SLOT_COUNT]);
+        Self { slot_count: 0, children: Vec::new(), bytes: Vec::new(), ends, keys }
+    }
 }
 
 impl Clone for Node {
@@ -98,7 +107,11 @@ impl Node {
     fn count_preceding_slots(&self, key: u64, is_before: &impl Fn(&[u8]) -> bool) -> usize {
         let keys = &self.keys[..self.slot_count];
         // Unlike those of a binary search, these loads miss the CPU cache in parallel.
-        let mut low = keys.iter().filter(|other| **other < key).count();
+        let count_lower = |first_slot: usize, step: usize, count: usize| -> usize {
+            (0..count).map(|index| usize::from(self.keys[first_slot + index * step] < key)).sum()
+        };
+        let group_start = 4 * count_lower(3, 4, MAX_SLOT_COUNT / 4 - 1);
+        let mut low = group_start + count_lower(group_start, 1, 4);
         let mut high = low + keys[low..].iter().take_while(|other| **other == key).count();
         while low < high {
             let middle = low.midpoint(high);
@@ -156,6 +169,7 @@ impl Node {
         self.keys.copy_within(slots.end..self.slot_count, slots.start);
         self.ends.copy_within(slots.end..self.slot_count, slots.start);
         self.slot_count -= slots.len();
+        self.keys[self.slot_count..][..slots.len()].fill(u64::MAX);
         self.shift_ends(slots.start, -(sizes.len() as isize));
     }
 
@@ -357,8 +371,8 @@ impl PageTree {
             let entry = entry?;
             if leaf.slot_count > 0 && !leaf.has_room_for(entry) {
                 level.push(totals.allocate_node(leaf.clone()));
-                leaf.slot_count = 0;
                 leaf.bytes.clear();
+                leaf = Node { bytes: leaf.bytes, ..Node::default() };
             }
             leaf.bytes.extend_from_slice(entry.bytes);
             leaf.insert_slot(leaf.slot_count, entry.key, entry.bytes.len());
@@ -399,6 +413,9 @@ impl PageTree {
     #[inline]
     pub fn seek(&self, key: u64, is_before: impl Fn(&[u8]) -> bool) -> (usize, Cursor<'_>) {
         let Some(mut node) = self.root.as_deref() else { return (0, self.create_cursor()) };
+        if key < node.keys[0] {
+            return (0, self.create_cursor());
+        }
         let mut leaf_start = 0;
         loop {
             let count = node.count_preceding_slots(key, &is_before);
