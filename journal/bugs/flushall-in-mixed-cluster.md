@@ -3,7 +3,7 @@
 - ID: operator-10
 - State: fixed
 - Found by: an independent model tester of the operator's tools
-- Test: `flush_is_refused_beside_a_legacy_peer` in `crates/tierkv-cluster/src/membership/legacy_tests.rs`
+- Test: none. Since 0.3.0, nodes do not run beside a release before 0.2.0, so this situation and its code are gone
 
 ## Symptom
 

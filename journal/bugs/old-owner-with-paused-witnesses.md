@@ -1,9 +1,9 @@
 # During an upgrade, a pause of only the witnesses ends an old owner's cached reads for the rest of an outage
 
 - ID: test-cluster-5
-- State: open
+- State: fixed
 - Found by: an independent model tester of the fixes to the cluster layer
-- Test: `paused_witness_confirms_an_earlier_release_in_an_outage` in `crates/tierkv-cluster/src/membership/legacy_tests.rs`
+- Test: none. Since 0.3.0, nodes do not run beside a release before 0.2.0, so this situation and its code are gone
 
 ## Symptom
 

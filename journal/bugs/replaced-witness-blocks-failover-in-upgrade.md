@@ -1,9 +1,9 @@
 # During an upgrade from 0.1.0, one crash with a lost disk blocks the next failover, although `status` reports convergence
 
 - ID: test-upgrade-3
-- State: partly fixed
+- State: fixed
 - Found by: an independent model tester of upgrades
-- Test: `status_names_a_predecessor_that_blocks_the_failover_of_a_legacy_peer` in `crates/tierkv-cluster/src/membership/legacy_tests.rs`, and the expected failure `owner_of_an_earlier_release_fails_over_after_the_replacement_of_one_witness` in `crates/tierkv-cluster/tests/cluster/former_processes.rs`
+- Test: none. Since 0.3.0, nodes do not run beside a release before 0.2.0, so this situation and its code are gone
 
 ## Symptom
 

@@ -3,7 +3,7 @@
 - ID: u-operator-4
 - State: fixed
 - Found by: an independent model tester of the operator's tools
-- Test: `successor_of_a_legacy_process_has_a_former_cache_only_with_another_disk` in `crates/tierkv-cluster/src/membership/legacy_tests.rs`
+- Test: `successor_of_a_process_without_a_cache_id_has_a_former_cache_only_with_another_disk` in `crates/tierkv-cluster/src/membership/start_tests.rs`
 
 ## Symptom
 

@@ -25,7 +25,7 @@ use crate::membership::{
     load_known_nodes, poll_registration, register_process, renew_registration,
     replace_lost_registrations, rewrite_registration_on_request, run_gossip, save_exited_processes,
     save_known_nodes, save_known_nodes_periodically, set_upload_gate, store_requested_settings,
-    wait_until_known_to_legacy_nodes, watch_cluster_record, watch_members,
+    watch_cluster_record, watch_members,
 };
 use crate::ownership::{
     drain_namespaces, load_sequences, manage_namespaces, purge_at_start, purge_periodically,
@@ -144,7 +144,6 @@ impl Cluster {
         let saves =
             save_known_nodes_periodically(membership.clone(), directory.clone(), known_nodes);
         running.spawn_task(saves);
-        running.spawn_task(wait_until_known_to_legacy_nodes(membership.clone()));
         membership.announce_start();
         let (is_clock_checked, unpurged) =
             tokio::join!(biased; check_clock(health), purge_at_start(ownership));

@@ -22,7 +22,7 @@ use crate::health::{
 use crate::membership::Inbox;
 use crate::ownership::hand_over_namespace;
 use crate::parts::Parts;
-use crate::transport::{Body, Confirm, MessageVersion, Origin};
+use crate::transport::{Body, Confirm, Origin};
 
 /// Further requests are dropped, and their senders repeat them. Probes get the upper half.
 const RUNNING_REQUEST_LIMIT: usize = 1024;
@@ -79,7 +79,7 @@ impl PeerService {
             Body::Update(_) | Body::Sync(_) | Body::SyncReply(_) => {
                 let _ = self.gossip.try_send((origin, body));
             }
-            Body::Verdicts(_) | Body::Votes(_) => parts.transport.deliver_reply(origin, body),
+            Body::Votes(_) => parts.transport.deliver_reply(origin, body),
             _ if parts.membership.is_stopped() => {}
             _ => {
                 if parts.membership.is_reported_failed() && !origin.is_anonymous() {
@@ -95,7 +95,7 @@ impl PeerService {
     /// Returns the reply, unless a task sends it or the request is invalid.
     fn handle_request(&mut self, parts: &Arc<Parts>, origin: Origin, body: Body) -> Option<Body> {
         match body {
-            Body::Confirm(round) => return Some(self.confirm_round(origin, &round)),
+            Body::Confirm(round) => return Some(self.confirm_round(&round)),
             Body::Ping(()) => return Some(Body::Pong(create_pong(&parts.health))),
             Body::Inspect(number) => {
                 let namespace = parts.node.parse_namespace(number)?;
@@ -157,17 +157,14 @@ impl PeerService {
         None
     }
 
-    fn confirm_round(&mut self, origin: Origin, round: &Confirm) -> Body {
+    fn confirm_round(&mut self, round: &Confirm) -> Body {
         let votes = self.parts.ownership.vote_on_round(round);
         for entry in round.entries.iter().filter(|_| votes.revocation_count.is_some()) {
             if let Some(namespace) = self.parts.node.parse_namespace(entry.namespace) {
                 self.ensure_head_read(namespace);
             }
         }
-        match origin.sender.version {
-            MessageVersion::Legacy => Body::Verdicts(votes.verdicts),
-            _ => Body::Votes(votes),
-        }
+        Body::Votes(votes)
     }
 
     /// Starts the head read that precedes a restarted witness's votes, unless it has finished or is running.

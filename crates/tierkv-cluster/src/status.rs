@@ -15,7 +15,7 @@ use crate::membership::{Member, NodeState};
 use crate::ownership::LocalState;
 use crate::parts::Parts;
 use crate::statistics::ClusterStatistics;
-use crate::transport::{Attempts, Body, MessageVersion, SlownessMetrics};
+use crate::transport::{Attempts, Body, SlownessMetrics};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct NodeInfo {
@@ -76,8 +76,7 @@ pub struct ClusterStatus {
     /// Every namespace is at its target, and this node's namespaces have their final witnesses.
     /// From [`Cluster::fetch_status`](crate::Cluster::fetch_status), each owner has also said that it serves.
     pub is_converged: bool,
-    /// The failover of a 0.1.0 node would wait for `node forget --former-processes` for this node.
-    /// That prevents convergence.
+    /// Always false. The field remains for programs that read the status.
     pub has_blocking_predecessor: bool,
     pub nodes: Vec<NodeInfo>,
     pub namespaces: Vec<NamespaceStatus>,
@@ -175,8 +174,7 @@ pub(crate) fn get_status(parts: &Parts) -> ClusterStatus {
     let layout = parts.placement.get_layout();
     let get_node_id = |key: Option<u64>| Some(parts.membership.get_member(key?)?.node_id.clone());
     let is_every_slot_served = parts.ownership.is_every_slot_served();
-    let has_blocking_predecessor = parts.membership.has_blocking_predecessor();
-    let mut is_converged = is_every_slot_served && !has_blocking_predecessor;
+    let mut is_converged = is_every_slot_served;
     let namespaces = parts
         .node
         .list_namespaces()
@@ -217,7 +215,7 @@ pub(crate) fn get_status(parts: &Parts) -> ClusterStatus {
         is_ready: parts.is_ready(),
         is_every_slot_served,
         is_converged,
-        has_blocking_predecessor,
+        has_blocking_predecessor: false,
         nodes: get_topology(parts).nodes,
         namespaces,
         standby_namespaces: parts.ownership.list_standby_namespaces(),
@@ -238,10 +236,8 @@ pub(crate) async fn confirm_remote_owners(parts: &Parts) -> bool {
         }
         let report =
             parts.transport.get_report(&owner, Body::Inspect(namespace.into()), ATTEMPTS).await?;
-        // A claim also sets `is_serving`. Only an active owner sends a digest, except in release 0.1.0.
-        let is_active =
-            report.tree_digest.is_some() || owner.message_version == MessageVersion::Legacy;
-        Some(report.is_serving && is_active && !report.is_read_only)
+        // A claim also sets `is_serving`. Only an active owner sends a digest.
+        Some(report.is_serving && report.tree_digest.is_some() && !report.is_read_only)
     };
     let results =
         stream::iter(parts.node.list_namespaces()).map(is_served).buffer_unordered(CONCURRENCY);

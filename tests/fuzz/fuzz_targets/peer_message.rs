@@ -60,7 +60,6 @@ fn create_seeds() -> impl Iterator<Item = Vec<u8>> {
     let entries = vec![ConfirmEntry { namespace: 1, epoch: 2, clock_ms: 1, sequence: 1 }];
     let bodies = [
         Body::Confirm(Confirm { entries, ..Confirm::default() }),
-        Body::Verdicts(vec![1]),
         Body::Ping(()),
         Body::Probe(1),
         Body::Update(update.clone()),

@@ -21,7 +21,7 @@ use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{ClientState, ClientSupport, can_send_client_requests};
+use super::{ClientState, ClientSupport};
 use crate::hash::NodeKey;
 use crate::transport::{Attempts, Body, ClearToken, RequestKind};
 
@@ -42,8 +42,6 @@ pub enum FlushError {
     NoOwner(NamespaceId),
     #[error("the owner of namespace {0} was started without --allow-flush; no key was deleted")]
     NotAllowed(NamespaceId),
-    #[error("a node may still run release 0.1.0, so upgrade it first; no key was deleted")]
-    MixedReleases,
     #[error("the connection is closed, or predates a failover; no key was deleted")]
     Abandoned,
     #[error("some namespaces were not cleared")]
@@ -193,9 +191,6 @@ impl<'a> ClientSupport<'a> {
         is_client_waiting: impl Fn() -> F,
     ) -> Result<(), FlushError> {
         let clients = self.0;
-        if !can_send_client_requests(clients) {
-            return Err(FlushError::MixedReleases);
-        }
         let mut namespaces = Vec::from_iter(clients.node.list_namespaces());
         // If the time does not suffice for all namespaces, a repetition reaches others.
         let first_index = clients.node.env.next_u64() as usize % namespaces.len();

@@ -10,7 +10,6 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use tierkv_format::FeatureSet;
 use tokio::time::Instant;
 
 pub use self::flush::{ClearGuard, FlushError};
@@ -69,17 +68,6 @@ impl ClientSupport<'_> {
                 .then_some(start_time)
         })
     }
-}
-
-/// Returns whether every node understands a [`ClientRequest`]. Release 0.1.0 does not.
-fn can_send_client_requests(clients: &ClientState) -> bool {
-    clients.node.engine.get_features() != FeatureSet::EMPTY
-        || clients
-            .membership
-            .list_peers(|peer| {
-                peer.supported_features == FeatureSet::EMPTY && !peer.is_terminated()
-            })
-            .is_empty()
 }
 
 pub(crate) enum PeerReply {

@@ -65,7 +65,7 @@ async fn run_round(ownership: &Ownership, plan: &WitnessPlan, namespaces: &[&Nam
     let mut confirmations = vec![0; namespaces.len()];
     while !confirmations.iter().all(|witnesses| plan.is_quorum(*witnesses)) {
         let Some((index, reply)) = replies.next().await else { return false };
-        let Some(Body::Votes(Votes { verdicts, .. }) | Body::Verdicts(verdicts)) = reply else {
+        let Some(Body::Votes(Votes { verdicts, .. })) = reply else {
             continue;
         };
         for (verdict, (namespace, witnesses)) in

@@ -342,11 +342,7 @@ impl Confirmer {
         else {
             return;
         };
-        let Votes { verdicts, revocation_count } = match body {
-            Body::Votes(votes) => votes,
-            Body::Verdicts(verdicts) => Votes { verdicts, revocation_count: None },
-            _ => return,
-        };
+        let Body::Votes(Votes { verdicts, revocation_count }) = body else { return };
         let Origin { sender, stream, number } = origin;
         let Ok(round_index) = self.rounds.binary_search_by_key(&number, |round| round.number)
         else {

@@ -20,8 +20,8 @@ use crate::hash::{NodeKey, mix_hashes};
 use crate::membership::Member;
 use crate::ownership::{Ownership, WitnessPlan};
 use crate::transport::{
-    Body, Confirm, ConfirmEntry, MAX_DATAGRAM_BYTES, MAX_ROUND_NAMESPACES, Message, MessageVersion,
-    Received, Socket, Verdict,
+    Body, Confirm, ConfirmEntry, MAX_DATAGRAM_BYTES, MAX_ROUND_NAMESPACES, Message, Received,
+    Socket, Verdict,
 };
 
 const TIMER_PERIOD: Duration = Duration::from_millis(2);
@@ -64,9 +64,7 @@ impl RemoteWitnesses {
     /// Returns `None` unless `list` is valid and this node knows each of its processes.
     pub(crate) fn resolve(ownership: &Ownership, list: &WitnessList) -> Option<Self> {
         let find_member = |(key, process_id): (&u64, &u64)| {
-            ownership.membership.get_member(*key).filter(|member| {
-                member.process_id == *process_id && member.message_version != MessageVersion::Legacy
-            })
+            ownership.membership.get_member(*key).filter(|member| member.process_id == *process_id)
         };
         let witnesses: Vec<_> =
             list.node_keys.iter().zip(&list.process_ids).map(find_member).collect::<Option<_>>()?;

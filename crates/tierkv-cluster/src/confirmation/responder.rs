@@ -9,9 +9,7 @@ use std::sync::Arc;
 use tierkv_runtime::instrument::record_probe;
 
 use crate::ownership::Ownership;
-use crate::transport::{
-    AdmissionDecision, Body, Confirm, MAX_DATAGRAM_BYTES, MessageVersion, Received, Socket,
-};
+use crate::transport::{AdmissionDecision, Body, Confirm, MAX_DATAGRAM_BYTES, Received, Socket};
 
 /// Waits for datagrams on `socket`, which shares the peer socket.
 pub(super) async fn receive_peer_datagrams(ownership: Arc<Ownership>, socket: Arc<dyn Socket>) {
@@ -39,8 +37,7 @@ fn try_accept_round(ownership: &Ownership, message: &Received, round: &Confirm) 
     let Received { origin, sequence, .. } = message;
     let mut namespaces =
         round.entries.iter().filter_map(|entry| ownership.node.parse_namespace(entry.namespace));
-    origin.sender.version != MessageVersion::Legacy
-        && !origin.is_anonymous()
+    !origin.is_anonymous()
         && !ownership.membership.is_stopped()
         && !ownership.membership.is_reported_failed()
         && ownership.membership.is_known_to_peers()

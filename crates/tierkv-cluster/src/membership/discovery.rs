@@ -32,7 +32,7 @@ impl Membership {
         let registration = read_registration(&self.node.store, node_id).await.ok()?;
         if let Some(member) = registration.get_member() {
             if member.key != self.node.key {
-                self.transport.admit_process(member, member.is_terminated());
+                self.transport.admit_process(member);
             }
             // Running nodes announce themselves. Nobody else announces `node forget`.
             let was_known = self.get_member(member.key).is_some();

@@ -135,7 +135,7 @@ pub(super) fn merge_member(membership: &Membership, member: Member) -> bool {
         if is_local {
             membership.is_reported_failed.store(is_failed, Ordering::Relaxed);
         } else if let Some(member) = view.get_member(key) {
-            membership.transport.admit_process(member, member.is_terminated());
+            membership.transport.admit_process(member);
         }
         membership.view_changed.notify_one();
     }

@@ -15,12 +15,9 @@ use tierkv_runtime::{Task, TaskClass};
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
-use super::legacy;
 use super::state::Membership;
 use crate::hash::{NodeKey, hash_node_id};
-use crate::transport::{
-    AdmissionDecision, Body, MAX_DATAGRAM_BYTES, MessageVersion, Origin, Received,
-};
+use crate::transport::{AdmissionDecision, Body, MAX_DATAGRAM_BYTES, Origin, Received};
 
 const CHECK_LIMIT: usize = 2048;
 const HELD_MESSAGES_PER_CHECK: usize = 16;
@@ -87,7 +84,7 @@ impl Inbox {
     }
 
     /// Accepts or drops `message`, or returns it if its sender is unknown.
-    fn try_accept(&mut self, mut message: Received) -> Option<Received> {
+    fn try_accept(&mut self, message: Received) -> Option<Received> {
         let Origin { sender, stream, .. } = message.origin;
         if message.origin.is_anonymous() {
             if matches!(message.body, Body::Ping(())) {
@@ -107,18 +104,8 @@ impl Inbox {
             }
             _ => {}
         }
-        if sender.version == MessageVersion::Legacy {
-            for record in legacy::filter_received(&self.membership, &mut message.body)? {
-                self.start_check(
-                    (hash_node_id(&record.node_id), record.process_id),
-                    record.node_id,
-                );
-            }
-        }
         let membership = &self.membership;
-        let is_known = sender.version != MessageVersion::Legacy
-            || membership.transport.is_known_to_legacy_nodes();
-        if is_known && !membership.is_known_to_peers() {
+        if !membership.is_known_to_peers() {
             membership.is_known_to_peers.store(true, Ordering::Relaxed);
             membership.view_changed.notify_one();
         }

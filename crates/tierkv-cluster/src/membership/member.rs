@@ -125,7 +125,12 @@ impl Member {
             key: hash_node_id(&record.node_id),
             peer_address: record.peer_address.parse().ok()?,
             state: record.state.try_into().ok()?,
-            message_version: record.message_version.max(1).try_into().ok()?,
+            // A registration of release 0.1.0 has version 0 or 1, and must stay readable.
+            message_version: record
+                .message_version
+                .max(MessageVersion::SharedSecret.into())
+                .try_into()
+                .ok()?,
             node_id: record.node_id,
             zone: record.zone,
             address: record.address,

@@ -10,7 +10,6 @@ mod inbox;
 mod incarnation;
 mod join;
 mod known_nodes;
-mod legacy;
 mod link_support;
 mod local_health;
 mod lost_registry;
@@ -23,6 +22,8 @@ mod registration_watch;
 mod registry;
 mod saved_settings;
 mod shard_address;
+#[cfg(test)]
+mod start_tests;
 mod state;
 mod stop_check;
 mod upgrade;
@@ -41,7 +42,6 @@ pub(crate) use self::join::{NewRegistration, register_process};
 pub(crate) use self::known_nodes::{
     load_known_nodes, replace_lost_registrations, save_known_nodes, save_known_nodes_periodically,
 };
-pub(crate) use self::legacy::wait_until_known_to_legacy_nodes;
 pub use self::link_support::{LinkIdentity, LinkPeer, LinkSupport};
 pub(crate) use self::lost_registry::DirectoryHistory;
 pub(crate) use self::member::Member;

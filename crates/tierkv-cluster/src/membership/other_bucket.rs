@@ -16,7 +16,6 @@ use super::registration::Registration;
 use super::registry::{READ_CONCURRENCY, list_node_ids, read_registration};
 use super::stop_check::get_answer_timeout;
 use crate::error::ClusterError;
-use crate::transport::MessageVersion;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -45,10 +44,7 @@ pub(crate) async fn has_served_other_bucket(
         };
         // A generation is at least the wall clock at the registration.
         let is_candidate = |peer: &&Member| {
-            peer.node_id != node_id
-                && !peer.is_terminated()
-                && peer.message_version != MessageVersion::Legacy
-                && peer.generation < last.start_ms
+            peer.node_id != node_id && !peer.is_terminated() && peer.generation < last.start_ms
         };
         match registration.get_member().filter(is_candidate) {
             Some(peer) => answers_challenge(env, store, peer).await,

@@ -14,7 +14,6 @@ use super::registry::{create_unreadable_error, read_registration, update_registr
 use super::state::Membership;
 use super::stop_check::{add_challenge, get_answer_timeout};
 use crate::error::ClusterError;
-use crate::transport::MessageVersion;
 
 /// The most peers that a node pings to estimate its share of the cluster.
 const PING_LIMIT: usize = 64;
@@ -36,9 +35,6 @@ pub(super) async fn write_challenge(
 impl Membership {
     /// Returns whether `peer` answers through the store, or `None` if this node cannot ask it.
     pub async fn challenge_peer(&self, peer: &Member) -> Option<bool> {
-        if peer.message_version == MessageVersion::Legacy {
-            return None;
-        }
         let (env, store, node_id) = (&self.node.env, &self.node.store, &peer.node_id);
         let start_time = Instant::now();
         let challenged = write_challenge(env, store, node_id).await.ok()?;

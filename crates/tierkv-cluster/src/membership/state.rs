@@ -13,13 +13,12 @@ use super::incarnation::{CurrentIncarnation, Incarnation};
 use super::join::NewRegistration;
 use super::local_health::LocalHealth;
 use super::member::Member;
-use super::registration::Registration;
 use super::registration_lease::RegistrationLease;
 use super::registry::StoredRegistration;
 use super::view::View;
 use crate::hash::NodeKey;
 use crate::local_node::LocalNode;
-use crate::transport::{MessageVersion, SlownessMetrics, Transport};
+use crate::transport::{SlownessMetrics, Transport};
 
 pub(crate) struct Membership {
     pub(super) node: Arc<LocalNode>,
@@ -107,18 +106,6 @@ impl Membership {
             .filter(|member| member.key != self.node.key && filter(member))
             .cloned()
             .collect()
-    }
-
-    /// Returns whether a node of release 0.1.0 has not stopped, and a former process of this node may still run.
-    /// This node then does not count as a revoked witness of that one (V1).
-    pub fn has_blocking_predecessor(&self) -> bool {
-        let may_predecessor_run = matches!(
-            &self.latest_registration.lock().content,
-            Registration::Intact(_, details) if details.may_predecessor_run()
-        );
-        let is_legacy =
-            |peer: &Member| !peer.is_terminated() && peer.message_version == MessageVersion::Legacy;
-        may_predecessor_run && !self.list_peers(is_legacy).is_empty()
     }
 
     /// Returns the latest owner of `namespace` that this node has heard of.

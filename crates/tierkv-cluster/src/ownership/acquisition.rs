@@ -374,7 +374,7 @@ impl NamespaceManager {
             }
         };
         // A read-only owner serves during the activation, which names it for later claimants to revoke.
-        // Release 0.1.0 would ignore that.
+        // Format version 1 has no such field.
         let is_revocation_deferred = is_owner_read_only
             && manifest.predecessor.is_none()
             && manifest.get_features() != FeatureSet::EMPTY;

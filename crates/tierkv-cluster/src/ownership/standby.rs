@@ -79,7 +79,7 @@ impl Standby {
     }
 }
 
-/// Returns `None` if the owner is unknown, is silent, or runs release 0.1.0.
+/// Returns `None` if the owner is unknown or silent.
 async fn request_tree_digest(ownership: &Ownership, namespace: NamespaceId) -> Option<u64> {
     let key = ownership.membership.get_owner(namespace)?;
     let owner = ownership

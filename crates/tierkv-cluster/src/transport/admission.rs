@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use super::endpoint::Endpoint;
-use super::message::MessageVersion;
 use crate::hash::NodeKey;
 
 /// The view and the store can name different processes of one node.
@@ -39,7 +38,6 @@ impl ReplayWindow {
 
 struct AdmittedProcess {
     process_id: u64,
-    can_send_legacy_messages: bool,
     windows: BTreeMap<u64, ReplayWindow>,
 }
 
@@ -55,22 +53,16 @@ pub(crate) enum AdmissionDecision {
 pub(crate) struct Admission(BTreeMap<NodeKey, Vec<AdmittedProcess>>);
 
 impl Admission {
-    pub fn admit_process(&mut self, peer: &Endpoint, is_terminated: bool) {
+    pub fn admit_process(&mut self, peer: &Endpoint) {
         let process_id = peer.process_id;
-        let can_send_legacy_messages = peer.version == MessageVersion::Legacy && !is_terminated;
         let processes = self.0.entry(peer.key).or_default();
-        if let Some(process) = processes.iter_mut().find(|known| known.process_id == process_id) {
-            process.can_send_legacy_messages &= can_send_legacy_messages;
+        if processes.iter().any(|known| known.process_id == process_id) {
             return;
         }
         if processes.len() == PROCESSES_PER_NODE {
             processes.remove(0);
         }
-        processes.push(AdmittedProcess {
-            process_id,
-            can_send_legacy_messages,
-            windows: BTreeMap::new(),
-        });
+        processes.push(AdmittedProcess { process_id, windows: BTreeMap::new() });
     }
 
     pub fn is_admitted(&self, key: NodeKey, process_id: u64) -> bool {
@@ -86,12 +78,6 @@ impl Admission {
         let Some(processes) = self.0.get_mut(&sender.key) else {
             return AdmissionDecision::UnknownSender;
         };
-        if sender.version == MessageVersion::Legacy {
-            return match processes.last() {
-                Some(process) if process.can_send_legacy_messages => AdmissionDecision::Accepted,
-                _ => AdmissionDecision::UnknownSender,
-            };
-        }
         let Some(process) =
             processes.iter_mut().find(|known| known.process_id == sender.process_id)
         else {

@@ -10,7 +10,6 @@ use crate::hash::NodeKey;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Endpoint {
     pub key: NodeKey,
-    /// 0 for the sender of a legacy message.
     pub process_id: u64,
     pub address: SocketAddr,
     pub version: MessageVersion,
@@ -19,8 +18,7 @@ pub(crate) struct Endpoint {
 impl Endpoint {
     /// Returns whether a message from `sender` comes from this process.
     pub fn is_sender(&self, sender: &Self) -> bool {
-        (self.key, self.version) == (sender.key, sender.version)
-            && (self.process_id == sender.process_id || self.version == MessageVersion::Legacy)
+        (self.key, self.process_id, self.version) == (sender.key, sender.process_id, sender.version)
     }
 }
 

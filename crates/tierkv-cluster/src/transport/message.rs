@@ -9,18 +9,17 @@ use super::client_message::{ClearToken, ClientRequest, RequestKind};
 
 /// Fits an Ethernet frame with IPv6 and UDP headers, so that no message is fragmented.
 pub(crate) const MAX_DATAGRAM_BYTES: usize = 1440;
-/// The room for the records of an [`Update`], within the 1,400 bytes that release 0.1.0 receives.
+/// The room for the records of an [`Update`].
 pub(crate) const MAX_BODY_BYTES: usize = 1300;
 pub(crate) const MAX_ROUND_NAMESPACES: usize = 32;
 
 const TAG_BYTES: usize = 16;
 
-/// The first byte of a datagram.
+/// The first byte of a datagram. Version 1 is reserved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, prost::Enumeration)]
 pub(crate) enum MessageVersion {
-    /// Release 0.1.0: no process IDs and no sequence number.
-    Legacy = 1,
-    /// The key is derived from the secret that request digests also use.
+    /// The key is derived from the secret that request digests also use. A cluster record of format
+    /// version 1 has no other until `tierkv upgrade`.
     SharedSecret = 2,
     PeerSecret = 3,
 }
@@ -45,18 +44,16 @@ pub(crate) struct Message {
     pub sequence: u64,
     #[prost(
         oneof = "Body",
-        tags = "4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 55, 56, 70"
+        tags = "4, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 55, 56, 70"
     )]
     pub body: Option<Body>,
 }
 
+/// Tag 5 is reserved.
 #[derive(Clone, PartialEq, prost::Oneof)]
 pub(crate) enum Body {
     #[prost(message, tag = "4")]
     Confirm(Confirm),
-    /// The reply to a [`Confirm`] in release 0.1.0: only [`Votes::verdicts`].
-    #[prost(bytes, tag = "5")]
-    Verdicts(Vec<u8>),
     #[prost(message, tag = "6")]
     Ping(()),
     #[prost(message, tag = "7")]
@@ -119,15 +116,6 @@ impl From<RequestKind> for Body {
 }
 
 impl Body {
-    /// Returns whether this message leaves its recipient's view and ownership unchanged.
-    pub fn has_no_effect(&self) -> bool {
-        match self {
-            Self::Ping(()) | Self::Pong(_) | Self::Probe(_) | Self::Inspect(_) => true,
-            Self::Sync(request) => request.members.is_empty(),
-            _ => false,
-        }
-    }
-
     /// Returns the member records, if this is a gossip message.
     pub fn get_members_mut(&mut self) -> Option<&mut Vec<MemberRecord>> {
         match self {
@@ -316,7 +304,6 @@ pub(crate) struct MemberRecord {
     pub has_abandoned_cache: bool,
     #[prost(uint64, tag = "15")]
     pub supported_feature_bits: u64,
-    /// 0 stands for [`MessageVersion::Legacy`].
     #[prost(int32, tag = "35")]
     pub message_version: i32,
     #[prost(message, optional, tag = "36")]
@@ -467,7 +454,7 @@ impl Codec {
 
     pub fn get_key(&self, version: MessageVersion) -> Option<&[u8; 32]> {
         match version {
-            MessageVersion::Legacy | MessageVersion::SharedSecret => Some(&self.shared_key),
+            MessageVersion::SharedSecret => Some(&self.shared_key),
             MessageVersion::PeerSecret => self.peer_key.get(),
         }
     }

@@ -48,7 +48,6 @@ fn generate_body() -> impl Strategy<Value = Body> {
                 Body::Confirm(Confirm { entries, is_owner_registered })
             }
         ),
-        prop::collection::vec(0..3u8, 0..8).prop_map(Body::Verdicts),
         (prop::collection::vec(0..3u8, 0..8), any::<Option<u64>>()).prop_map(
             |(verdicts, revocation_count)| Body::Votes(Votes { verdicts, revocation_count })
         ),
@@ -81,7 +80,7 @@ proptest! {
         let mut damaged = datagram.clone();
         damaged[index / 8 % datagram.len()] ^= 1 << (index % 8);
         let expected = match damaged[0] {
-            1..=3 => DecodeError::Unauthenticated,
+            2..=3 => DecodeError::Unauthenticated,
             version => DecodeError::UnknownVersion(version),
         };
         prop_assert_eq!(create_codec().decode(&damaged), Err(expected));

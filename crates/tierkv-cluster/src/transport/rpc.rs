@@ -5,7 +5,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -46,8 +46,6 @@ pub(crate) struct Transport {
     heartbeat_interval: LiveSetting<Duration>,
     /// Signals a datagram that needs a key which `codec` does not have yet.
     missing_key: Notify,
-    /// Until this is set, nodes of release 0.1.0 receive only messages that have no effect.
-    is_known_to_legacy_nodes: AtomicBool,
     local_key: NodeKey,
     process_id: u64,
     version: MessageVersion,
@@ -80,7 +78,6 @@ impl Transport {
             admission: Mutex::default(),
             heartbeat_interval: node.config.heartbeat_interval.clone(),
             missing_key: Notify::new(),
-            is_known_to_legacy_nodes: AtomicBool::new(false),
             local_key: node.key,
             process_id: node.process_id,
             version,
@@ -110,17 +107,9 @@ impl Transport {
         self.missing_key.notified().await;
     }
 
-    pub fn is_known_to_legacy_nodes(&self) -> bool {
-        self.is_known_to_legacy_nodes.load(Ordering::Relaxed)
-    }
-
-    pub fn mark_known_to_legacy_nodes(&self) {
-        self.is_known_to_legacy_nodes.store(true, Ordering::Relaxed);
-    }
-
     /// Accepts messages from `peer`, which must come from this node's store or from an accepted message.
-    pub fn admit_process(&self, peer: &impl Peer, is_terminated: bool) {
-        self.admission.lock().admit_process(&peer.to_endpoint(), is_terminated);
+    pub fn admit_process(&self, peer: &impl Peer) {
+        self.admission.lock().admit_process(&peer.to_endpoint());
     }
 
     pub fn is_admitted(&self, key: NodeKey, process_id: u64) -> bool {
@@ -161,19 +150,10 @@ impl Transport {
         }
     }
 
-    /// Returns whether this process started in format version 1.
-    pub fn supports_legacy_messages(&self) -> bool {
-        self.version == MessageVersion::SharedSecret
-    }
-
     /// Two processes use one version for their whole lives, so an upgrade needs no coordinated switch.
     pub fn get_endpoint(&self, peer: &impl Peer) -> Endpoint {
         let endpoint = peer.to_endpoint();
-        let version = match endpoint.version {
-            MessageVersion::Legacy => MessageVersion::Legacy,
-            version => version.max(self.version),
-        };
-        Endpoint { version, ..endpoint }
+        Endpoint { version: endpoint.version.max(self.version), ..endpoint }
     }
 
     /// Sends one copy of a message that needs no reply to each of `peers`.
@@ -253,38 +233,26 @@ impl Transport {
         if decoded == Err(DecodeError::UnknownVersion(MessageVersion::PeerSecret as u8)) {
             self.missing_key.notify_one();
         }
-        let decoded = decoded
-            .ok()
-            .filter(|(version, _)| *version >= self.version || self.supports_legacy_messages());
+        let decoded = decoded.ok().filter(|(version, _)| *version >= self.version);
         let Some((version, message @ Message { body: Some(_), .. })) = decoded else {
             self.counters.messages_rejected_total.inc();
             return None;
         };
-        let process_id = match version {
-            MessageVersion::Legacy => 0,
-            _ if message.recipient_process == self.process_id => message.sender_process,
-            _ => {
-                self.counters.messages_foreign_total.inc();
-                return None;
-            }
-        };
-        let sender = Endpoint { key: message.sender, process_id, address, version };
+        if message.recipient_process != self.process_id {
+            self.counters.messages_foreign_total.inc();
+            return None;
+        }
+        let sender =
+            Endpoint { key: message.sender, process_id: message.sender_process, address, version };
         let origin = Origin { sender, stream: message.stream, number: message.number };
         Some(Received { origin, sequence: message.sequence, body: message.body? })
     }
 
     /// Names this process and `recipient` in `message`, and sends it. The caller sets the sequence number.
     pub fn send_through(&self, socket: &dyn Socket, recipient: &Endpoint, message: &mut Message) {
-        let is_legacy = recipient.version == MessageVersion::Legacy;
-        if is_legacy
-            && !self.is_known_to_legacy_nodes.load(Ordering::Relaxed)
-            && !message.body.as_ref().is_some_and(Body::has_no_effect)
-        {
-            return;
-        }
         message.sender = self.local_key;
         (message.sender_process, message.recipient_process) =
-            if is_legacy { (0, 0) } else { (self.process_id, recipient.process_id) };
+            (self.process_id, recipient.process_id);
         if let Some(datagram) = self.codec.encode(recipient.version, message) {
             self.counters.messages_sent_total.inc();
             socket.send(recipient.address, &datagram);

@@ -228,29 +228,3 @@ async fn predecessor_that_may_run_stays_on_record_after_a_crash_loop() {
     cluster.forget_former_processes(1).await;
     cluster.ensure_no_node_runs().await.unwrap();
 }
-
-/// Known issue: journal/bugs/replaced-witness-blocks-failover-in-upgrade.md
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "a namespace does not fail over")]
-async fn owner_of_an_earlier_release_fails_over_after_the_replacement_of_one_witness() {
-    let (cluster, _) = start_with_values(3).await;
-    let namespaces = cluster.list_owned_namespaces(1);
-    // An owner of release 0.1.0 does not record the new process of a witness.
-    cluster.cut_off_store(1);
-    for &namespace in &namespaces {
-        remove_witness_process_ids(&cluster, namespace);
-    }
-    cluster.kill_node(0);
-    replace_machines(&cluster, 1).await;
-    cluster.kill_node(1);
-    sleep(20 * SECOND).await;
-    let have_all_failed_over = || {
-        let owned = [0, 2].map(|index| cluster.list_owned_namespaces(index)).concat();
-        namespaces.iter().all(|namespace| owned.contains(namespace))
-    };
-    let is_automatic = have_all_failed_over();
-    cluster.forget_former_processes(1).await;
-    sleep(20 * SECOND).await;
-    assert!(have_all_failed_over());
-    assert!(is_automatic, "a namespace does not fail over");
-}

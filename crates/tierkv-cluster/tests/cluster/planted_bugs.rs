@@ -233,7 +233,6 @@ async fn witness_change_needs_the_new_set_once_it_is_sent() {
 
 #[tokio::test(start_paused = true)]
 async fn claim_must_precede_the_revocation() {
-    // A witness that restarts in between would read the old epoch, and confirm an owner of release 0.1.0.
     check_rule("revoke_before_claim", async || {
         let (cluster, namespace) = start_with_cached_value(3).await;
         let is_standby =

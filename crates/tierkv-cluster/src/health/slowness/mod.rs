@@ -58,7 +58,7 @@ pub(crate) async fn watch_slowness(context: Arc<HealthContext>) {
     while !membership.is_stopped() {
         let (local, peers) =
             (membership.get_local_member(), membership.list_peers(Member::is_live));
-        // Release 0.1.0 reports no slowness metrics, and does not know the state `Slow`.
+        // In format version 1, release 0.2.0 reports no slowness metrics.
         let is_supported =
             context.node.engine.get_features() != FeatureSet::EMPTY && peers.len() >= 2;
         let neighbors = if is_supported { list_neighbors(&local, peers) } else { Vec::new() };

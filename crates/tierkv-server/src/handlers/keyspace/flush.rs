@@ -47,9 +47,7 @@ async fn delete_all_keys(worker: Arc<Worker>, checker: ClientChecker) -> Operati
         Err(error @ (FlushError::NoOwner(_) | FlushError::Abandoned)) => {
             Err(Failure::unavailable(&error.to_string()))
         }
-        Err(error @ (FlushError::NotAllowed(_) | FlushError::MixedReleases)) => {
-            Err(Failure::Invalid(error.to_string()))
-        }
+        Err(error @ FlushError::NotAllowed(_)) => Err(Failure::Invalid(error.to_string())),
         Err(FlushError::Incomplete) => Err(Failure::Indeterminate(
             "some namespaces were not cleared in time, and each is cleared separately",
         )),

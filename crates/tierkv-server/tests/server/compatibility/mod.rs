@@ -8,6 +8,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use tierkv_cluster::upgrade_cluster;
+use tierkv_format::FeatureSet;
 use tierkv_runtime::Env;
 use tierkv_store::MemoryBackend;
 
@@ -32,14 +34,19 @@ fn load_objects(backend: &MemoryBackend, directory: &Path, prefix: &str) {
 }
 
 /// Opens a copy of the bucket at `age`, and checks `column` of the expected replies: first on the
-/// stored objects, and then on those that this version has rewritten.
+/// stored objects, then on those that this version has rewritten, and then after `tierkv upgrade`.
 async fn check_release(release_directory: &Path, age: Duration, column: usize) {
     let deployment = Deployment { env: Some(Env::for_test(1)), ..Deployment::default() };
     load_objects(&deployment.backend, &release_directory.join("bucket"), "");
     let expected = fs::read_to_string(release_directory.join(EXPECTED_FILE_NAME)).unwrap();
     tokio::time::advance(age).await;
-    for _ in 0..2 {
+    for pass in 0..4 {
         let [node] = deployment.start_nodes().await;
+        if pass == 2 {
+            let env = Env::for_test(2);
+            let store = deployment.backend.create_store(&env);
+            upgrade_cluster(&env, &store, FeatureSet::STABLE).await.unwrap();
+        }
         let mut client = node.connect();
         for line in expected.lines() {
             let columns: Vec<&str> = line.split('\t').collect();

@@ -141,12 +141,6 @@ fn list_node_notes(node: &NodeReport) -> impl Iterator<Item = String> {
              restore has lost; once those are destroyed, run `tierkv node forget {node_id} --former-caches`"
         ));
     }
-    if node.has_blocking_predecessor {
-        notes.push(format!(
-            "a former process of it may still run, which can block the failover of a 0.1.0 node; \
-             once that process has ended, run `tierkv node forget {node_id} --former-processes`"
-        ));
-    }
     notes.into_iter().map(move |note| format!("Node {node_id}: {note}."))
 }
 
