@@ -4,6 +4,7 @@ use anyhow::{Result, bail};
 
 /// Each key with its upgrade step.
 pub const REMOVED_SETTINGS: &[(&str, &str)] = &[
+    ("read_lease", "delete it; every read is now confirmed"),
     (
         "replica_listen",
         "delete it, turn off the clients' replica reads, and give reads a client of their own",

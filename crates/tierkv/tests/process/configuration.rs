@@ -95,3 +95,9 @@ fn completions_list_the_flags() {
         run_to_success(create_command().args(["completions", "bash"])).contains("--memory-limit")
     );
 }
+
+#[test]
+fn read_lease_is_refused_with_its_upgrade_step() {
+    let error = run_to_error(create_command().args(["serve", "--print-config", "--read-lease=1s"]));
+    assert!(error.contains("read_lease was removed; to upgrade, delete it"), "{error}");
+}
