@@ -82,3 +82,52 @@ limit, since each can queue a second copy of its row. A write that waits for a l
   Closing them all at the activation would also interrupt readers. [Later](delayed-writes.md#errors-after-a-failover) this was limited to 6 s.
 - Where reads starve a thread's writers, writes that took 28 s now fail after 3 s. In the saturated case above most of
   the background writes failed. The write scheduler, which serves one connection per turn, is the cause.
+
+## Behind a load balancer
+
+Through a default haproxy, a 5 s partition restored 85 to 90 of 90 deleted keys in 0.2.0. haproxy answers the probes of A4 and A7, and the client's FIN follows its
+retransmitted request by about 45 ms, long after A5's two round trips. A connect retry restored 4 of 4.
+
+A model reviewer's prototype compared durations of a hold. Each cell is one run, or the worst of three for 250 ms:
+
+| Prototype | No hold | 100 ms | **250 ms** | 500 ms | 1,000 ms |
+|---|---|---|---|---|---|
+| Partition: connections that restored a key, of 360 | 113 | 23 | **0** | 0 | 0 |
+| The same, followed by 40% packet loss | 140 | 61 | **72** | 50 | 41 |
+| Pooled `DEL` and `HSET` of 10 rows: p99, ms | 196 | 279 | **441** | 683 | 1,177 |
+
+These prototypes failed:
+
+- A hold in place of A5's waits and A7 restored 120 of 216 keys on direct connections with packet loss, against about 11.
+- Holding for up to 2 s while input is partial lowered the second row to 26, but failed 677 of 7,200 healthy buffered writes.
+- Dating a write by the reply to its own `MULTI` restored 68 of 72 rows.
+- In haproxy alone, `option abortonclose` left 90 of 90, and keepalives 9 to 16. Only `tcp-ut 3s` gave 0.
+
+With A8, the two original faults restored 0 of 90 and 0 of 12 keys. The first two rows gave 0 and 68, and the second 0 with the settings of `deploy/haproxy`.
+Those settings were expected to cut redis-py's long pipelines, as `TCP_USER_TIMEOUT` would above. In front of Valkey, a client that kept sending for 12 s without reading was not cut; one that paused for 8 s was.
+
+The rule differs from the prototype in three ways. `FLUSHALL` counts as a delete. Evicted deletes count from the connection's start, because an earlier check for a close advanced the prototype's bound.
+And a random seed restored the last rows of a 700-row pipeline, which the node had read only after its first replies; those no longer date input that waited in the socket.
+
+A delete is held too, although it restores nothing. Otherwise `DEL` and `HSET` would leave the row absent for the whole hold.
+
+### Cost
+
+Closed-loop redis-py clients wrote through haproxy to the endpoint of three one-thread nodes, with the stand-in's `s3` latency. Pooled connections idled for 1 s on average.
+Each cell is one run of 10 to 20 s without an error. The 0.2.0 release and a test build ran side by side on three cores of a busy machine.
+
+| Write p50 / p99, ms | 0.2.0 | With A8 |
+|---|---|---|
+| Lock hand-off to a polling client | 99 / 178 | 104 / 190 |
+| Lock hand-off to an idle client | 108 / 205 | **353 / 448** |
+| The same on a new redis-py connection | 102 / 194 | 106 / 194 |
+| The same on a new connection without a handshake | 101 / 178 | **346 / 433** |
+| Pooled `DEL` and `HSET`, 100,000 rows | 85 / 195 | 88 / 193 |
+| The same, 10 rows | 87 / 189 | **269 / 425** |
+| Pooled `INCR` and `EXPIRE`, 10 keys | 116 / 235 | 111 / 227 |
+| Pooled Zipf keys, 1% deletes | 106 / 201 | 105 / 206 |
+| The same, 10% deletes | 102 / 196 | 107 / **391** |
+| The same, never idle | 107 / 197 | 105 / 201 |
+| A stream that starts after its keys' deletes | 123 / 210 | 128 / **540** |
+
+One error is new. Clients that connected, sent `SET` and closed their sending half 1 s after the key's delete were refused, 30 of 30; after a `PING`, none was.
