@@ -39,7 +39,9 @@ def drop_packets(*matches: str) -> None:
 
 
 def create_client(host: str, port: int) -> redis.Redis:
-    return redis.Redis(host, port, socket_timeout=CLIENT_TIMEOUT_SECONDS, retry=Retry(NoBackoff(), 0))
+    return redis.Redis(
+        host, port, socket_timeout=CLIENT_TIMEOUT_SECONDS, retry=Retry(NoBackoff(), 0)
+    )
 
 
 def is_balancer_ready() -> bool:
@@ -62,8 +64,12 @@ def abandon_write(key: str, client: redis.Redis) -> None:
 
 def count_restored_keys(case_name: str, is_close_delayed: bool) -> dict[str, int]:
     """Each client times out in a partition, which ends after another client has deleted its key."""
-    keys = {name: [f"{case_name}:{name}:{index}" for index in range(CONNECTION_COUNT)] for name in PORTS}
-    clients = {key: create_client(BALANCER_HOST, PORTS[name]) for name in PORTS for key in keys[name]}
+    keys = {
+        name: [f"{case_name}:{name}:{index}" for index in range(CONNECTION_COUNT)] for name in PORTS
+    }
+    clients = {
+        key: create_client(BALANCER_HOST, PORTS[name]) for name in PORTS for key in keys[name]
+    }
     other_client = create_client(NODE_HOSTS[0], PORTS["endpoint"])
 
     def sum_replies(command: str, port_name: str, *arguments: str) -> int:
@@ -89,9 +95,13 @@ def count_restored_keys(case_name: str, is_close_delayed: bool) -> dict[str, int
 
 
 def main() -> None:
-    assert not subprocess.check_output(["ip", "link", "show", "up"]), "this is not a new network namespace"
+    assert not subprocess.check_output(["ip", "link", "show", "up"]), (
+        "this is not a new network namespace"
+    )
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-    shipped_config = (REPOSITORY / "deploy/haproxy/haproxy.cfg").read_text().replace("10.0.0.", "127.0.0.")
+    shipped_config = (
+        (REPOSITORY / "deploy/haproxy/haproxy.cfg").read_text().replace("10.0.0.", "127.0.0.")
+    )
     default_config = re.sub(r"tcp-ut \w+|.*(abortonclose|clitcpka).*", "", shipped_config)
     counts = {}
     with Cluster(Path(sys.argv[1]), ()) as cluster:

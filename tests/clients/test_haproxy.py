@@ -22,10 +22,14 @@ def restored_counts(tmp_path_factory: pytest.TempPathFactory) -> Counts:
     return dict(json.loads(subprocess.check_output(command, env=environment)))
 
 
-def test_partition_restores_no_key_with_default_settings(restored_counts: Counts, port_name: str) -> None:
+def test_partition_restores_no_key_with_default_settings(
+    restored_counts: Counts, port_name: str
+) -> None:
     assert restored_counts["default"][port_name] == 0
 
 
-def test_shipped_settings_also_cover_a_delayed_close(restored_counts: Counts, port_name: str) -> None:
+def test_shipped_settings_also_cover_a_delayed_close(
+    restored_counts: Counts, port_name: str
+) -> None:
     assert restored_counts["default_with_delayed_close"][port_name] > 0, "the fault had no effect"
     assert restored_counts["shipped_with_delayed_close"][port_name] == 0

@@ -30,6 +30,7 @@ async fn check_read(writes: &str, reads: &str, expected_reply: &str, is_wait_exp
         let run_reads = async {
             sleep(6 * STEP).await;
             let (reads, start_time) = (reads.replace('@', &fixture.tag), Instant::now());
+            let port = if reads.starts_with("SCAN") { Port::Proxy } else { port };
             let mut client = fixture.nodes[node_index].connect_to_port(port);
             let reply =
                 client.run_pipeline(&Vec::from_iter(reads.split("; "))).await.pop().unwrap();
