@@ -27,6 +27,10 @@ async fn only_writes_that_would_store_data_get_erased() {
         ("HINCRBY k f 1", "-ERASED"),
         ("INCR k", "-ERASED"),
         ("APPEND k 1", "-ERASED"),
+        ("ZADD k 1 m", "-ERASED"),
+        ("RPUSH {k}list m", ":1"),
+        ("LMOVE {k}list k LEFT LEFT", "-ERASED"),
+        ("DEL {k}list", ":1"),
         ("MSET {k}a 1 k 1 {k}b 1", "-ERASED"),
         ("MULTI", "+OK"),
         ("SET {k}a 1", "+QUEUED"),
@@ -48,7 +52,7 @@ async fn only_writes_that_would_store_data_get_erased() {
     for is_pipelined in [false, true] {
         client.check_steps(is_pipelined, &steps).await;
     }
-    assert_eq!(node.engine.get_statistics().refused_erased_writes_total, 20);
+    assert_eq!(node.engine.get_statistics().refused_erased_writes_total, 24);
 }
 
 #[tokio::test(start_paused = true)]

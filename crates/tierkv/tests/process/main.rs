@@ -8,6 +8,7 @@ mod damage;
 mod dev;
 mod differential;
 mod durability;
+mod erase_blocks;
 mod erasure;
 mod generate;
 mod harness;
