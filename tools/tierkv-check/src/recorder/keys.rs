@@ -140,9 +140,9 @@ impl Key {
             (Operation::Delete, KeyKind::Pair, true) => single(&[b"ERASE", name, partner]),
             (Operation::Delete, _, false) => single(&[b"DEL", name]),
             (Operation::Delete, _, true) => single(&[b"ERASE", name]),
-            // The block of one key must refuse the whole write of a pair.
+            // The block of one key must refuse the whole write of a pair. Unlike DEL, this SET deletes a damaged key.
             (Operation::Erase, KeyKind::Pair, _) => {
-                transaction(&[&[b"ERASE", name], &[b"DEL", partner]])
+                transaction(&[&[b"ERASE", name], &[b"SET", partner, b"", b"PXAT", b"1"]])
             }
             (Operation::Erase, ..) => single(&[b"ERASE", name]),
             (Operation::Unblock, ..) => single(&[b"TIERKV", b"UNBLOCK", name]),
