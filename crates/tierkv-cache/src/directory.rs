@@ -9,7 +9,7 @@ use tierkv_format::checksum::compute_crc64;
 use tierkv_runtime::Env;
 use tokio::time::timeout;
 
-use crate::disk::{Disk, DiskLock, PAGE_BYTES, PageBuffer, ignore_not_found};
+use crate::disk::{Disk, DiskLock, INDEX_SEPARATOR, PAGE_BYTES, PageBuffer, ignore_not_found};
 
 const MAX_STATE_BYTES: usize = 1 << 20;
 const STATE_SUFFIX: &str = ".state";
@@ -75,20 +75,36 @@ impl CacheDirectory {
         self.disk_id
     }
 
-    /// Returns a nonzero ID that stays with the directory's files. If the stored one cannot be read, the
-    /// result is a new ID, because the directory may have been replaced.
+    /// Returns a nonzero ID that stays with the files of all disks. If the stored one of any disk cannot
+    /// be read, the result is a new ID, because that disk may have been replaced.
     pub async fn load_persistent_id(&self, env: &Env) -> u64 {
+        let mut id = self.load_device_id(env, "").await;
+        for index in 1..self.disk.get_device_count() {
+            let prefix = format!("{index}{INDEX_SEPARATOR}");
+            id = id.wrapping_add(self.load_device_id(env, &prefix).await);
+        }
+        id.max(1)
+    }
+
+    async fn load_device_id(&self, env: &Env, file_prefix: &str) -> u64 {
         const STATE_NAME: &str = "directory-id";
         const ATTEMPT_COUNT: usize = 3;
+        let file_name = format!("{file_prefix}{STATE_NAME}{STATE_SUFFIX}");
         let new_id = env.next_u64().max(1);
         for attempt in 1..=ATTEMPT_COUNT {
-            match self.read_state(STATE_NAME).await {
+            match self.read_state_file(STATE_NAME, &file_name).await {
                 Ok(Some(mut bytes)) if bytes.len() == size_of::<u64>() => {
                     return bytes.get_u64_le();
                 }
                 Err(error) if attempt < ATTEMPT_COUNT || error.kind() != ErrorKind::InvalidData => {
                 }
-                _ if self.write_state(STATE_NAME, &new_id.to_le_bytes()).await.is_ok() => break,
+                _ if self
+                    .write_state_file(STATE_NAME, &file_name, &new_id.to_le_bytes())
+                    .await
+                    .is_ok() =>
+                {
+                    break;
+                }
                 _ => {}
             }
         }
@@ -103,15 +119,19 @@ impl CacheDirectory {
     pub async fn list_states(&self) -> io::Result<Vec<String>> {
         let files = run_with_timeout(self.disk.list_files()).await?;
         let names = files.iter().filter_map(|(file_name, _)| file_name.strip_suffix(STATE_SUFFIX));
-        Ok(names.map(String::from).collect())
+        Ok(names.filter(|name| !name.contains(INDEX_SEPARATOR)).map(String::from).collect())
     }
 
     /// Returns the last state written as `name`, or `None`. A damaged file is an `InvalidData` error.
     /// The directory may come from another cluster, so put the cluster ID in the name or the state.
     pub async fn read_state(&self, name: &str) -> io::Result<Option<Bytes>> {
-        let (disk, file_name) = (self.get_disk(), get_state_file_name(name)?);
+        self.read_state_file(name, &get_state_file_name(name)?).await
+    }
+
+    async fn read_state_file(&self, name: &str, file_name: &str) -> io::Result<Option<Bytes>> {
+        let disk = self.get_disk();
         run_with_timeout(async {
-            let Some(file) = ignore_not_found(disk.open_file(&file_name).await.map(Some))? else {
+            let Some(file) = ignore_not_found(disk.open_file(file_name).await.map(Some))? else {
                 return Ok(None);
             };
             let pages = file.read_pages(0, MAX_STATE_BYTES / PAGE_BYTES + 1).await?;
@@ -124,7 +144,11 @@ impl CacheDirectory {
 
     /// Replaces the state `name`, of at most 1 MiB, atomically and durably.
     pub async fn write_state(&self, name: &str, state: &[u8]) -> io::Result<()> {
-        let (disk, file_name) = (self.get_disk(), get_state_file_name(name)?);
+        self.write_state_file(name, &get_state_file_name(name)?, state).await
+    }
+
+    async fn write_state_file(&self, name: &str, file_name: &str, state: &[u8]) -> io::Result<()> {
+        let disk = self.get_disk();
         if state.len() > MAX_STATE_BYTES {
             let message =
                 format!("state {name} has {} bytes, above {MAX_STATE_BYTES}", state.len());
@@ -141,7 +165,7 @@ impl CacheDirectory {
             let file = disk.create_file(&temporary_name).await?;
             file.write_pages(0, PageBuffer::from_padded(&bytes)).await?;
             file.sync().await?;
-            disk.rename_file(&temporary_name, &file_name).await?;
+            disk.rename_file(&temporary_name, file_name).await?;
             disk.sync_directory().await
         })
         .await

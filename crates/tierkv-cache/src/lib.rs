@@ -7,7 +7,7 @@ mod ssd;
 
 pub use directory::{CacheDirectory, DirectoryError};
 pub use disk::{
-    Disk, DiskFaults, LocalDisk, MemoryDisk, ReadMethod, StallableDisk, identify_location,
+    Disk, DiskFaults, DiskSet, LocalDisk, MemoryDisk, ReadMethod, StallableDisk, identify_location,
 };
 pub use ram::{
     AppendHint, BloomProbe, FillVersion, FilterDemand, FilterHandle, FilterSlot, Guard,

@@ -12,6 +12,7 @@ mod memory;
 mod reclaimer;
 #[cfg(target_os = "linux")]
 mod ring;
+mod set;
 mod stall;
 #[cfg(target_os = "linux")]
 mod submitter;
@@ -32,6 +33,8 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 pub use local::{LocalDisk, ReadMethod, identify_location};
 pub use memory::{DiskFaults, DiskSnapshot, MemoryDisk};
+pub use set::DiskSet;
+pub(crate) use set::INDEX_SEPARATOR;
 pub use stall::StallableDisk;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
@@ -61,6 +64,10 @@ pub trait Disk: Send + Sync {
     async fn sync_directory(&self) -> io::Result<()>;
     /// Returns the total time during which a write or a change of the directory was in progress.
     fn get_write_duration(&self) -> Duration;
+    /// Returns the number of devices over which the files are spread.
+    fn get_device_count(&self) -> usize {
+        1
+    }
 }
 
 /// An open file. After its name is removed or replaced, it either keeps its content or fails.

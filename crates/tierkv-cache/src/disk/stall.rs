@@ -98,6 +98,10 @@ impl Disk for StallableDisk {
     fn get_write_duration(&self) -> Duration {
         self.disk.get_write_duration() + self.stall.write_clock.get_duration()
     }
+
+    fn get_device_count(&self) -> usize {
+        self.disk.get_device_count()
+    }
 }
 
 struct StallableFile {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tierkv_runtime::Env;
 use tierkv_runtime::instrument::record_probe;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
 use super::admission::Admission;
@@ -58,8 +59,8 @@ pub(super) struct Device {
     capacity_bytes: AtomicUsize,
     totals: Arc<Totals>,
     faults: Mutex<Faults>,
-    /// Held by the one maintenance transfer that runs beside lookups.
-    maintenance_turn: tokio::sync::Mutex<()>,
+    /// One permit for each device. A maintenance transfer that runs beside lookups holds one.
+    maintenance_turns: Semaphore,
 }
 
 impl Device {
@@ -70,15 +71,16 @@ impl Device {
         totals: Arc<Totals>,
     ) -> Self {
         let counts = Arc::<Counts>::default();
+        let device_count = directory.get_disk().get_device_count();
         Self {
             directory,
-            read_queue: ReadQueue::new(env, counts.clone()),
+            read_queue: ReadQueue::new(env, counts.clone(), device_count),
             counts,
             admission: Admission::default(),
             capacity_bytes: capacity_bytes.into(),
             totals,
             faults: Mutex::default(),
-            maintenance_turn: tokio::sync::Mutex::default(),
+            maintenance_turns: Semaphore::new(device_count),
         }
     }
 
@@ -144,7 +146,7 @@ impl Device {
             return self.run(transfer).await;
         }
         // A slow transfer must not hold up all the others.
-        let _turn = timeout(MAX_TURN_WAIT, self.maintenance_turn.lock()).await;
+        let _turn = timeout(MAX_TURN_WAIT, self.maintenance_turns.acquire()).await;
         if self.admission.get_lookup_count() >= BUSY_LOOKUP_COUNT {
             tokio::time::sleep(MAINTENANCE_PAUSE).await;
         }

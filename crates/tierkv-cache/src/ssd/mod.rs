@@ -60,6 +60,7 @@ pub use self::level::{
 pub use self::read_queue::SLOW_READ_DURATION;
 use self::remover::Remover;
 pub use self::row_read::{RowLookup, RowRead, SegmentHandle};
+pub(crate) use self::segment::FILE_SUFFIX;
 use self::segment::{PendingKey, Segment, SegmentKey, UnwrittenGuard};
 use self::selection::Selection;
 pub use self::statistics::DiskStatistics;

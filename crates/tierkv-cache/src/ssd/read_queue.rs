@@ -1,6 +1,6 @@
 //! Limits the reads that the whole node has in the device, and gives each a short timeout.
 //!
-//! The limits stay below a block device's 256 requests, beyond which submission blocks the thread.
+//! The limits stay below a block device's 256 requests, so that a read's duration measures the device.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -24,7 +24,7 @@ use crate::disk::{DiskFile, PageBuffer, PageRead};
 /// A larger read takes one permit of the `Large` queue for each `PAGES_PER_PERMIT`.
 pub(super) const MAX_SMALL_READ_PAGE_COUNT: usize = 16;
 const PAGES_PER_PERMIT: usize = 32;
-/// The permits of the `Lookup`, `Background` and `Large` queues.
+/// The permits of the `Lookup`, `Background` and `Large` queues, for each device.
 const PERMIT_COUNTS: [usize; 3] = [96, 16, 16];
 /// A read that takes longer is slower than the object store.
 pub const SLOW_READ_DURATION: Duration = Duration::from_millis(20);
@@ -72,8 +72,9 @@ pub(super) struct ReadQueue {
 }
 
 impl ReadQueue {
-    pub fn new(env: Env, counts: Arc<Counts>) -> Arc<Self> {
-        let dispatchers = PERMIT_COUNTS.map(|count| ReadDispatcher::new(env.clone(), count));
+    pub fn new(env: Env, counts: Arc<Counts>, device_count: usize) -> Arc<Self> {
+        let dispatchers =
+            PERMIT_COUNTS.map(|count| ReadDispatcher::new(env.clone(), count * device_count));
         let (may_be_bypassed, health, average_latency_ns) = Default::default();
         Arc::new(Self { env, counts, dispatchers, may_be_bypassed, health, average_latency_ns })
     }

@@ -21,7 +21,7 @@ use super::pages::Pages;
 use super::usage::{Charge, Totals};
 use crate::disk::ignore_not_found;
 
-pub(super) const FILE_SUFFIX: &str = ".rows";
+pub(crate) const FILE_SUFFIX: &str = ".rows";
 pub(super) const TEMPORARY_SUFFIX: &str = ".rows-new";
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -112,6 +112,9 @@ pub struct ServeOptions {
     /// Directory of the SSD cache
     #[arg(long, value_name = "DIR")]
     pub cache_dir: PathBuf,
+    /// Directories on further SSDs, separated by commas. Each disk gets an equal share of the cache
+    #[arg(long, value_name = "DIRS")]
+    pub extra_cache_dirs: Option<String>,
     /// Failure domain, such as an availability zone
     #[arg(long)]
     pub zone: Option<String>,

@@ -56,6 +56,7 @@ fn invalid_file_gives_one_line_that_names_the_cause() {
             "a.toml: line 5: unknown key \"memory-cache\"; did you mean memory_cache?",
         ),
         ("\nmemory_cache = '1,5GB'", "line 6: invalid value '1,5GB'"),
+        ("extra_cache_dirs = 'second, ./cache'", "extra_cache_dirs repeats the directory"),
         ("memory_cache = 512", "the minimum is 4KiB"),
         ("write_timeout = 3", "expected a duration such as"),
         ("threads = 0", "expected an integer from 1"),

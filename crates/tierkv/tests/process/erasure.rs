@@ -72,6 +72,15 @@ fn run_checked(client: &mut Client, line: &str) -> Reply {
     reply
 }
 
+/// Returns the receipt.
+fn erase_key(client: &mut Client, key: &str) -> String {
+    match run_checked(client, &format!("ERASE {key}")) {
+        Reply::Integer(integer) => integer.to_string(),
+        Reply::Text(text) => text,
+        other => panic!("ERASE returned {other:?}"),
+    }
+}
+
 /// Stores markers in tables, in the SSD caches and in logs, then removes them in every way.
 struct Scenario {
     cluster: Cluster,
@@ -120,11 +129,7 @@ impl Scenario {
         // A receipt covers everything that its namespace deleted before it.
         for key in (0..KEY_COUNT).map(|index| format!("{{{index}}}erased:{}", format_marker(index)))
         {
-            let receipt = match run_checked(&mut self.client, &format!("ERASE {key}")) {
-                Reply::Integer(integer) => integer.to_string(),
-                Reply::Text(text) => text,
-                other => panic!("ERASE returned {other:?}"),
-            };
+            let receipt = erase_key(&mut self.client, &key);
             self.receipts.push((key, receipt));
         }
     }
@@ -213,6 +218,42 @@ fn erasure_is_pending_until_a_dead_node_is_forgotten() {
         scenario.cluster.store.create_command(&["node", "forget", &format!("node{index}")]);
     crate::harness::run_to_success(&mut forget);
     scenario.wait_until_erased();
+}
+
+#[test]
+fn erasure_covers_an_extra_cache_directory_and_is_pending_without_it() {
+    for is_omitted in [false, true] {
+        let directory = tempfile::tempdir().unwrap();
+        let flags = format!("{FLAGS} --extra-cache-dirs {}", directory.path().display());
+        let mut cluster = Cluster::start(1, 3, &flags);
+        let (mut client, mut model) = (cluster.create_client(), Model::new(1500));
+        let holds_marker = || {
+            let files = std::fs::read_dir(&directory).unwrap().flatten();
+            let mut contents = files.filter_map(|file| std::fs::read(file.path()).ok());
+            contents.any(|bytes| !list_marker_indexes(&bytes).is_empty())
+        };
+        wait_until("the marker is in the extra directory", || {
+            run_checked(&mut client, &format!("SET erased {}", format_marker(0)));
+            model.write_round(&mut client);
+            holds_marker()
+        });
+        cluster.kill_all_nodes();
+        if is_omitted {
+            cluster.flags += " --extra-cache-dirs=";
+        }
+        cluster.start_all_nodes();
+        model.check_values(&mut client);
+        let command = format!("ERASURE erased {}", erase_key(&mut client, "erased"));
+        let mut is_complete =
+            || run_checked(&mut client, &command) == Reply::Text("complete".into());
+        if is_omitted {
+            std::thread::sleep(DEADLINE * 3 / 2);
+            assert!(!is_complete());
+        } else {
+            wait_until("the receipt is complete", is_complete);
+            assert!(!holds_marker());
+        }
+    }
 }
 
 #[test]

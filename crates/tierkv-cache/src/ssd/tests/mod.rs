@@ -1,5 +1,6 @@
 mod damage;
 mod decoders;
+mod disk_set;
 mod erasure;
 mod eviction;
 mod levels;

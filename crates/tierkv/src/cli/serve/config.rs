@@ -3,7 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use tierkv_cache::{ReadMethod, identify_location};
+use tierkv_cache::ReadMethod;
 use tierkv_cluster::ClusterConfig;
 use tierkv_node::memory::{MemoryBudget, MemoryOverrides};
 use tierkv_node::node::NodeConfig;
@@ -121,7 +121,7 @@ impl ServeOptions {
         }
         Ok(ClusterConfig {
             zone: self.zone.clone().unwrap_or_default(),
-            cache_location: identify_location(&self.cache_dir).context("invalid cache_dir")?,
+            cache_location: self.identify_cache_location()?,
             presume_exit: self.presume_exit,
             outage_read_limit: self.outage_read_limit,
             heartbeat_interval: self.heartbeat_interval.into(),

@@ -1,5 +1,6 @@
 //! `tierkv serve`: one node on real threads, sockets, disk and S3.
 
+mod cache_disks;
 mod config;
 mod disk_stall;
 mod prefault;
@@ -10,7 +11,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use tierkv_cache::{Disk, LocalDisk};
 use tierkv_cluster::UdpNetwork;
 use tierkv_node::node::Node;
 use tierkv_runtime::{Env, EventLoops, TaskClass};
@@ -96,7 +96,7 @@ async fn run_node(
                 checked_backend.monitor_lifecycle_rules()
             );
         });
-        let mut disk: Arc<dyn Disk> = LocalDisk::new(&options.cache_dir, read_method);
+        let mut disk = options.create_cache_disk(read_method);
         if let Some(duration) = stall_duration {
             disk = disk_stall::stall_on_signal(&env, disk, duration)?;
         }
