@@ -1,5 +1,7 @@
 # Exactly-once writes in clients
 
+Release 0.3.0 replaced the order checks, the slot-map history and the replica port by [one destination for writes](write-routing.md).
+
 ## Problem
 
 redis-py, ioredis and the `redis` crate resend a write when the connection resets. With a proxy that drops one reply,

@@ -1,5 +1,7 @@
 # SCAN, DBSIZE and FLUSHALL with a stale slot map
 
+Release 0.3.0 replaced the order checks, the slot-map history and the replica port by [one destination for writes](write-routing.md).
+
 ## Problem
 
 A client sends these commands to each node of its slot map, and in 0.1.0 each node covered what it owned at that moment. Every restart

@@ -1,5 +1,7 @@
 # A second port for reads
 
+Release 0.3.0 replaced the order checks, the slot-map history and the replica port by [one destination for writes](write-routing.md).
+
 ## Problem
 
 RESP replies keep their order, and a write's reply waits about 100 ms for its commit. ioredis, node-redis and GLIDE send all calls

@@ -70,15 +70,16 @@ def measure_restart(deployment: Deployment, signal_number: signal.Signals) -> st
     deployment.nodes[0].wait()
     start_time = time.monotonic()
     deployment.start_node(0)
+    port = deployment.proxy_ports[0]
 
     def write_all_keys() -> bool:
         time.sleep(0.1)
-        with socket.create_connection(("127.0.0.1", deployment.ports[0]), 10) as connection:
+        with socket.create_connection(("127.0.0.1", port), 10) as connection:
             connection.sendall("".join(f"SET {key} value\r\n" for key in keys).encode())
             reader = connection.makefile("rb")
             return all(reader.readline() == b"+OK\r\n" for _ in keys)
 
-    wait_until(lambda: is_listening(deployment.ports[0]) and write_all_keys(), "the first writes")
+    wait_until(lambda: is_listening(port) and write_all_keys(), "the first writes")
     return f"stop {start_time - stop_time:.2f} s, start {time.monotonic() - start_time:.2f} s"
 
 

@@ -18,7 +18,7 @@ COPY --from=build /usr/local/bin/tierkv /usr/local/bin/tierkv
 USER 10001:10001
 ENV TIERKV_CACHE_DIR=/var/cache/tierkv/node
 VOLUME /var/cache/tierkv
-# Cluster clients, peers, monitoring, non-cluster clients.
-EXPOSE 7000/tcp 8000/udp 8000/tcp 9000/tcp 10000/tcp
+# The direct port, peers, monitoring, the endpoint, the shard port.
+EXPOSE 7000/tcp 8000/udp 8000/tcp 9000/tcp 10000/tcp 11000/tcp
 ENTRYPOINT ["tierkv"]
 CMD ["serve"]

@@ -37,7 +37,7 @@ spec:
     - { name: client, port: 7000 }
     - { name: http, port: 9000 }
 ---
-# The address for non-cluster clients (port 10000), and for a cluster client's first connection.
+# The endpoint (10000), the shard port (11000), and the first connection of a direct reader (7000).
 apiVersion: v1
 kind: Service
 metadata:
@@ -47,6 +47,7 @@ spec:
   ports:
     - { name: client, port: 7000 }
     - { name: proxy, port: 10000 }
+    - { name: shard, port: 11000 }
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
@@ -76,8 +77,8 @@ spec:
     spec:
       serviceAccountName: tierkv
       enableServiceLinks: false
-      # Longer than shutdown_timeout, shutdown_delay, topology_reload_timeout and the closing of connections together.
-      terminationGracePeriodSeconds: 160
+      # Longer than shutdown_timeout, shutdown_delay and the closing of connections together.
+      terminationGracePeriodSeconds: 60
       securityContext:
         runAsNonRoot: true
         runAsUser: 10001
@@ -119,6 +120,7 @@ spec:
             # The node ID is bound to this address, so it cannot be the pod's changing IP.
             - name: TIERKV_ADVERTISE
               value: $(TIERKV_NODE_ID).tierkv-nodes.$(POD_NAMESPACE).svc:7000
+            - { name: TIERKV_SHARD_ADVERTISE, value: "tierkv.$(POD_NAMESPACE).svc:11000" }
             - { name: TIERKV_PEER_ADVERTISE, value: "$(POD_IP):8000" }
             - { name: TIERKV_CACHE_DIR, value: /var/cache/tierkv/node }
             - { name: TIERKV_PASSWORD_FILE, value: /etc/tierkv/password }
@@ -128,6 +130,7 @@ spec:
             - { name: peer-link, containerPort: 8000, protocol: TCP }
             - { name: http, containerPort: 9000 }
             - { name: proxy, containerPort: 10000 }
+            - { name: shard, containerPort: 11000 }
           startupProbe:
             httpGet: { path: /healthz, port: http }
             periodSeconds: 2

@@ -3,7 +3,7 @@
 - ID: engine-1
 - State: fixed
 - Found by: a model developer's review
-- Test: `backfill_fails_only_the_redirected_writes_to_its_own_keys` in `crates/tierkv-server/tests/server/libraries.rs`
+- Test: `direct_port_refuses_writes_without_a_redirect` in `crates/tierkv-server/tests/server/ports.rs`, since [the direct port refuses these commands](../write-routing.md)
 
 ## Symptom
 

@@ -3,7 +3,7 @@
 - ID: history-9, leads-18
 - State: fixed
 - Found by: an independent model tester of client histories
-- Test: `count_fails_on_both_sides_of_a_drain` in `crates/tierkv-server/tests/server/keyspace.rs`
+- Test: `direct_port_scans_and_counts_only_on_a_single_node` in `crates/tierkv-server/tests/server/ports.rs`, since [the direct port refuses these commands](../write-routing.md)
 
 ## Symptom
 

@@ -1,9 +1,9 @@
 # A split redis-py pipeline that repeats a write restored its deleted key
 
 - ID: x-clients-1
-- State: partly fixed
+- State: fixed
 - Found by: an independent model tester of the clients
-- Test: `direct_write_that_equals_a_later_redirected_one_overtakes_the_earlier_ones` and the expected failure `direct_write_that_equals_the_first_redirected_one_is_no_resend` in `crates/tierkv-server/tests/server/libraries.rs`
+- Test: `direct_port_refuses_writes_without_a_redirect` in `crates/tierkv-server/tests/server/ports.rs`, since [the direct port refuses these commands](../write-routing.md)
 
 ## Symptom
 
@@ -24,3 +24,7 @@ resends its whole pipeline and later sets the key again, so no rule at the owner
 ## Cost
 
 Each resend takes time in proportion to the waiting writes of its key.
+
+## Resolution
+
+Release 0.3.0 closed what the sections above leave open: [writes have one destination](../write-routing.md), and the order check and the replica port are deleted.

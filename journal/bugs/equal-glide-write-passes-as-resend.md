@@ -1,9 +1,9 @@
 # After a crash, a GLIDE pipeline that repeats a write restored its deleted key
 
 - ID: p-serving-1
-- State: partly fixed
+- State: fixed
 - Found by: an independent model tester of the fixes
-- Test: `direct_glide_write_that_equals_a_later_redirected_one_overtakes_the_earlier_ones` and the expected failure `direct_glide_write_that_equals_the_first_redirected_one_is_no_resend` in `crates/tierkv-server/tests/server/libraries.rs`
+- Test: `direct_port_refuses_writes_without_a_redirect` in `crates/tierkv-server/tests/server/ports.rs`, since [the direct port refuses these commands](../write-routing.md)
 
 ## Symptom
 
@@ -23,3 +23,7 @@ In 12,052 random pipelines through 18 crashes, one key had a wrong final value w
 ## Cost
 
 For two minutes after a crash, a redirected GLIDE write gets `UNAVAILABLE` if a later one of its key and connection is resent first. [Concurrent calls usually are](glide-reverses-concurrent-calls.md).
+
+## Resolution
+
+Release 0.3.0 closed what the sections above leave open: [writes have one destination](../write-routing.md), and the order check and the replica port are deleted.

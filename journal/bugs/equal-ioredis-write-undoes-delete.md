@@ -1,9 +1,9 @@
 # After a crash, an ioredis pipeline that repeats a write can restore its deleted key
 
 - ID: p-serving-4
-- State: open
+- State: fixed
 - Found by: an independent model tester of the fixes
-- Test: the expected failure `direct_ioredis_write_that_equals_the_first_redirected_one_is_no_resend` in `crates/tierkv-server/tests/server/libraries.rs`
+- Test: `direct_port_refuses_writes_without_a_redirect` in `crates/tierkv-server/tests/server/ports.rs`, since [the direct port refuses these commands](../write-routing.md)
 
 ## Symptom
 
@@ -20,3 +20,7 @@ The [check of a resend's turn](equal-direct-write-passes-as-resend.md) already a
 ## Cost
 
 None.
+
+## Resolution
+
+Release 0.3.0 closed what the sections above leave open: [writes have one destination](../write-routing.md), and the order check and the replica port are deleted.

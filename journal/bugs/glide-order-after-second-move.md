@@ -3,7 +3,7 @@
 - ID: test-scan-2, test-scan-3
 - State: fixed
 - Found by: an independent model tester of the fixes
-- Test: `glide_write_is_checked_after_a_second_move_only_if_the_first_owner_has_stopped` in `crates/tierkv-server/tests/server/libraries.rs`
+- Test: `direct_port_refuses_writes_without_a_redirect` in `crates/tierkv-server/tests/server/ports.rs`, since [the direct port refuses these commands](../write-routing.md)
 
 ## Symptom
 

@@ -1,9 +1,9 @@
 # When a crashed node returns, a GLIDE pipeline can undo its `DEL` without an error
 
 - ID: o-serving-4
-- State: partly fixed
+- State: fixed
 - Found by: an independent model tester of the fixes
-- Test: `glide_pipeline_that_a_recovered_node_redirects_is_checked` and the expected failure `glide_write_that_is_redirected_after_a_move_fails_if_the_former_owner_overtook_it` in `crates/tierkv-server/tests/server/libraries.rs`
+- Test: `direct_port_refuses_writes_without_a_redirect` in `crates/tierkv-server/tests/server/ports.rs`, since [the direct port refuses these commands](../write-routing.md)
 
 ## Symptom
 
@@ -24,3 +24,7 @@ Closing it needs the former owner's recent keys in each move. Use `ClusterBatch(
 ## Cost
 
 For two minutes after a crash, the check's `UNAVAILABLE` reaches the GLIDE writes that any node redirects in a moved namespace.
+
+## Resolution
+
+Release 0.3.0 closed what the sections above leave open: [writes have one destination](../write-routing.md), and the order check and the replica port are deleted.

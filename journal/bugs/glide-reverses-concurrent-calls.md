@@ -1,9 +1,9 @@
 # After a move, the asyncio client of GLIDE reverses concurrent calls
 
 - ID: o-serving-3
-- State: partly fixed
+- State: fixed
 - Found by: an independent model tester of the fixes
-- Test: `direct_glide_write_that_equals_a_later_redirected_one_overtakes_the_earlier_ones` and the expected failure `glide_write_that_is_resent_after_a_later_one_fails_between_live_nodes` in `crates/tierkv-server/tests/server/libraries.rs`
+- Test: `direct_port_refuses_writes_without_a_redirect` in `crates/tierkv-server/tests/server/ports.rs`, since [the direct port refuses these commands](../write-routing.md)
 
 ## Symptom
 
@@ -23,3 +23,7 @@ Await each call of a key, or use a batch or the endpoint.
 ## Cost
 
 In those two minutes, writes whose order does not matter fail too: the first of two concurrent `HSET`s of different fields got `UNAVAILABLE` for 27 of 30 clients.
+
+## Resolution
+
+Since release 0.3.0, [no write is redirected](../write-routing.md). The client also reorders concurrent calls on one Valkey, which is a limit of that library.

@@ -3,7 +3,7 @@
 - ID: o-serving-2
 - State: fixed
 - Found by: an independent model tester of the fixes
-- Test: `concurrent_glide_writes_of_a_key_succeed_after_a_graceful_stop` in `crates/tierkv-server/tests/server/libraries.rs`
+- Test: `direct_port_refuses_writes_without_a_redirect` in `crates/tierkv-server/tests/server/ports.rs`, since [the direct port refuses these commands](../write-routing.md)
 
 ## Symptom
 

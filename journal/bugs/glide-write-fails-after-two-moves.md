@@ -1,9 +1,9 @@
 # A GLIDE write gets `UNAVAILABLE` if its namespace returns to a node within 5 s
 
 - ID: y-clients-3
-- State: open
+- State: fixed
 - Found by: an independent model tester of the fixes
-- Test: the expected failure `glide_write_succeeds_at_a_node_that_regains_its_slot_at_once` in `crates/tierkv-server/tests/server/libraries.rs`
+- Test: `glide_write_succeeds_at_a_node_that_regains_its_slot_at_once` in `crates/tierkv-server/tests/server/libraries.rs`
 
 ## Symptom
 
@@ -20,3 +20,7 @@ None was built. Forgetting them, [as for redis-py](order-check-outlives-ownershi
 ## Cost
 
 None
+
+## Resolution
+
+Release 0.3.0 closed what the sections above leave open: [writes have one destination](../write-routing.md), and the order check and the replica port are deleted.

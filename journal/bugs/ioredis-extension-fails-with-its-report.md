@@ -3,7 +3,7 @@
 - ID: p-serving-2
 - State: fixed
 - Found by: an independent model tester of the fixes
-- Test: `extension_of_ioredis_is_redirected_although_its_report_fails` in `crates/tierkv-server/tests/server/libraries.rs`
+- Test: `direct_port_refuses_writes_without_a_redirect` in `crates/tierkv-server/tests/server/ports.rs`, since [the direct port refuses these commands](../write-routing.md)
 
 ## Symptom
 

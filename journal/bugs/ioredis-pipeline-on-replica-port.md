@@ -1,9 +1,9 @@
 # With `scaleReads: "slave"`, an ioredis pipeline that starts with a read gets `UNAVAILABLE` for its writes
 
 - ID: test-clients-5
-- State: open
+- State: fixed
 - Found by: an independent model tester of the clients
-- Test: `ioredis_pipeline_that_starts_with_a_read_can_write` in `crates/tierkv-server/tests/server/replica_port.rs`
+- Test: `direct_port_refuses_writes_without_a_redirect` in `crates/tierkv-server/tests/server/ports.rs`, since [the direct port refuses these commands](../write-routing.md)
 
 ## Symptom
 
@@ -21,3 +21,7 @@ Taking the write would end the promise that this port only reads. Use `multi()`,
 ## Cost
 
 None
+
+## Resolution
+
+Release 0.3.0 closed what the sections above leave open: [writes have one destination](../write-routing.md), and the order check and the replica port are deleted.

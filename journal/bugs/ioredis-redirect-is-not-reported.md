@@ -3,7 +3,7 @@
 - ID: z-clients-5
 - State: fixed
 - Found by: an independent model tester of the clients
-- Test: `ioredis_pipeline_that_a_recovered_node_redirects_is_checked` in `crates/tierkv-server/tests/server/libraries.rs`
+- Test: `direct_port_refuses_writes_without_a_redirect` in `crates/tierkv-server/tests/server/ports.rs`, since [the direct port refuses these commands](../write-routing.md)
 
 ## Symptom
 

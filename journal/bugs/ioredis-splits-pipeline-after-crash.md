@@ -3,7 +3,7 @@
 - ID: x-clients-3, x-clients-4, y-clients-1
 - State: fixed
 - Found by: an independent model tester of the clients
-- Test: `ioredis_pipeline_that_is_split_fails_only_after_a_crash` and `ioredis_write_fails_if_a_later_one_of_its_pipeline_was_resent_first` in `crates/tierkv-server/tests/server/libraries.rs`
+- Test: `direct_port_refuses_writes_without_a_redirect` in `crates/tierkv-server/tests/server/ports.rs`, since [the direct port refuses these commands](../write-routing.md)
 
 ## Symptom
 

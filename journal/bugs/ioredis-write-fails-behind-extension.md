@@ -3,7 +3,7 @@
 - ID: q-clients-1
 - State: fixed
 - Found by: an independent model tester of the clients
-- Test: `ioredis_write_beside_an_extension_fails_only_if_it_is_overtaken` in `crates/tierkv-server/tests/server/libraries.rs`
+- Test: `direct_port_refuses_writes_without_a_redirect` in `crates/tierkv-server/tests/server/ports.rs`, since [the direct port refuses these commands](../write-routing.md)
 
 ## Symptom
 

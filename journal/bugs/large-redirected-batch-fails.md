@@ -1,9 +1,9 @@
 # A large batch of redirected writes fails in part
 
 - ID: q-clients-2, q-clients-3
-- State: open
+- State: fixed
 - Found by: an independent model tester of the clients
-- Test: the expected failure `large_ioredis_batch_is_redirected_after_a_crash` in `crates/tierkv-server/tests/server/libraries.rs`
+- Test: `large_ioredis_batch_is_redirected_after_a_crash` in `crates/tierkv-server/tests/server/libraries.rs`
 
 ## Symptom
 
@@ -24,3 +24,7 @@ Send the failed writes again, or use the endpoint.
 ## Cost
 
 None.
+
+## Resolution
+
+Release 0.3.0 closed what the sections above leave open: [writes have one destination](../write-routing.md), and the order check and the replica port are deleted.

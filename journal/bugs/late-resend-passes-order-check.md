@@ -3,7 +3,7 @@
 - ID: t-clients-1, t-clients-3, f-server-5
 - State: fixed
 - Found by: an independent model tester of the clients
-- Test: `write_that_is_resent_minutes_after_its_redirect_does_not_undo_its_delete` and `redis_py_pipeline_that_is_split_long_after_a_move_fails` in `crates/tierkv-server/tests/server/libraries.rs`
+- Test: `direct_port_refuses_writes_without_a_redirect` in `crates/tierkv-server/tests/server/ports.rs`, since [the direct port refuses these commands](../write-routing.md)
 
 ## Symptom
 

@@ -3,7 +3,7 @@
 - ID: v-clients-5, w-clients-2, y-clients-2
 - State: fixed
 - Found by: an independent model tester of the clients
-- Test: `long_redis_py_pipeline_is_redirected_to_its_end_although_its_slot_arrives`, `redis_py_pipeline_that_stalls_while_its_slot_arrives_does_not_undo_its_delete`, `equal_writes_are_resent_without_an_error_although_their_slot_arrives` and `write_that_the_successor_redirects_during_the_move_does_not_undo_its_delete` in `crates/tierkv-server/tests/server/libraries.rs`
+- Test: `direct_port_refuses_writes_without_a_redirect` in `crates/tierkv-server/tests/server/ports.rs`, since [the direct port refuses these commands](../write-routing.md)
 
 ## Symptom
 

@@ -1,9 +1,9 @@
 # While a crashed node is not forgotten, a rolling restart fails ioredis writes of a shared key
 
 - ID: q-clients-4
-- State: open
+- State: fixed
 - Found by: an independent model tester of the clients
-- Test: the expected failure `redirected_ioredis_write_succeeds_on_nodes_that_start_long_after_a_crash` in `crates/tierkv-server/tests/server/libraries.rs`
+- Test: `redirected_ioredis_write_succeeds_on_nodes_that_start_long_after_a_crash` in `crates/tierkv-server/tests/server/libraries.rs`
 
 ## Symptom
 
@@ -21,3 +21,7 @@ Forgetting the crashed node before the restart avoids the errors.
 ## Cost
 
 None.
+
+## Resolution
+
+Release 0.3.0 closed what the sections above leave open: [writes have one destination](../write-routing.md), and the order check and the replica port are deleted.

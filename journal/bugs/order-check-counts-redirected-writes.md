@@ -3,7 +3,7 @@
 - ID: order-check-1
 - State: fixed
 - Found by: CI, in one run of `test_rolling_restart_is_invisible`
-- Test: `redis_py_pipeline_succeeds_at_the_node_that_first_redirected_it` and `redis_py_write_that_two_nodes_redirect_fails_only_after_a_direct_write` in `crates/tierkv-server/tests/server/libraries.rs`
+- Test: `direct_port_refuses_writes_without_a_redirect` in `crates/tierkv-server/tests/server/ports.rs`, since [the direct port refuses these commands](../write-routing.md)
 
 ## Symptom
 

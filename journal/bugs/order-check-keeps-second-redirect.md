@@ -3,7 +3,7 @@
 - ID: v-clients-3
 - State: fixed
 - Found by: an independent model tester of the clients
-- Test: `second_redirect_of_a_redis_py_write_refuses_no_later_write` in `crates/tierkv-server/tests/server/libraries.rs`
+- Test: `direct_port_refuses_writes_without_a_redirect` in `crates/tierkv-server/tests/server/ports.rs`, since [the direct port refuses these commands](../write-routing.md)
 
 ## Symptom
 

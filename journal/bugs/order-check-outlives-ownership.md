@@ -3,7 +3,7 @@
 - ID: v-clients-8
 - State: fixed
 - Found by: an independent model tester of the clients
-- Test: `redis_py_pipeline_succeeds_at_a_node_that_regains_its_slot_at_once` in `crates/tierkv-server/tests/server/libraries.rs`
+- Test: `direct_port_refuses_writes_without_a_redirect` in `crates/tierkv-server/tests/server/ports.rs`, since [the direct port refuses these commands](../write-routing.md)
 
 ## Symptom
 

@@ -1,9 +1,9 @@
 # In a graceful restart, a redirected redis-py write gets `UNAVAILABLE` if another client has just written its key
 
 - ID: test-endpoint-3
-- State: open
+- State: fixed
 - Found by: an independent model tester of the fixes
-- Test: the expected failure `redirected_write_of_redis_py_succeeds_after_a_write_of_another_client` in `crates/tierkv-server/tests/server/libraries.rs`
+- Test: `redirected_write_of_redis_py_succeeds_after_a_write_of_another_client` in `crates/tierkv-server/tests/server/libraries.rs`
 
 ## Symptom
 
@@ -20,3 +20,7 @@ None. Without the check, a `SET` undoes its `DEL` with no error. The endpoint ha
 ## Cost
 
 None
+
+## Resolution
+
+Release 0.3.0 closed what the sections above leave open: [writes have one destination](../write-routing.md), and the order check and the replica port are deleted.

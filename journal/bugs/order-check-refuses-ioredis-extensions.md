@@ -3,7 +3,7 @@
 - ID: z-clients-1
 - State: fixed
 - Found by: an independent model tester of the fixes
-- Test: `redirected_extension_of_ioredis_succeeds_after_a_crash` in `crates/tierkv-server/tests/server/libraries.rs`
+- Test: `direct_port_refuses_writes_without_a_redirect` in `crates/tierkv-server/tests/server/ports.rs`, since [the direct port refuses these commands](../write-routing.md)
 
 ## Symptom
 

@@ -3,7 +3,7 @@
 - ID: leads-19
 - State: fixed
 - Found by: an independent model tester that followed earlier leads
-- Test: `read_behind_a_redirected_write_is_not_redirected_if_nodes_have_replica_ports` in `crates/tierkv-server/tests/server/libraries.rs`
+- Test: `direct_port_refuses_writes_without_a_redirect` in `crates/tierkv-server/tests/server/ports.rs`, since [the direct port refuses these commands](../write-routing.md)
 
 ## Symptom
 

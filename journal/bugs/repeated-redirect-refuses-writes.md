@@ -3,7 +3,7 @@
 - ID: w-clients-1
 - State: fixed
 - Found by: an independent model tester of the fixes
-- Test: `busy_redis_py_connection_writes_to_a_slot_that_has_returned` in `crates/tierkv-server/tests/server/libraries.rs`
+- Test: `direct_port_refuses_writes_without_a_redirect` in `crates/tierkv-server/tests/server/ports.rs`, since [the direct port refuses these commands](../write-routing.md)
 
 ## Symptom
 

@@ -3,7 +3,7 @@
 - ID: K4
 - State: fixed
 - Found by: the project's simulation
-- Test: `client_that_kept_its_map_but_no_connection_gets_all_keys_and_no_partial_count` and `client_whose_map_came_from_a_stopped_node_gets_all_keys` in `crates/tierkv-server/tests/server/keyspace.rs`
+- Test: `direct_port_scans_and_counts_only_on_a_single_node` in `crates/tierkv-server/tests/server/ports.rs`, since [the direct port refuses these commands](../write-routing.md)
 
 ## Symptom
 

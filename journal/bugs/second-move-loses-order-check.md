@@ -3,7 +3,7 @@
 - ID: v-clients-1
 - State: fixed
 - Found by: an independent model tester of the clients
-- Test: `write_that_is_resent_after_a_second_move_does_not_undo_its_delete` in `crates/tierkv-server/tests/server/libraries.rs`
+- Test: `direct_port_refuses_writes_without_a_redirect` in `crates/tierkv-server/tests/server/ports.rs`, since [the direct port refuses these commands](../write-routing.md)
 
 ## Symptom
 

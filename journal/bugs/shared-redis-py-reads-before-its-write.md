@@ -1,9 +1,9 @@
 # A read of a shared redis-py client can miss the delete before it in its pipeline
 
 - ID: t-clients-4
-- State: open
+- State: fixed
 - Found by: an independent model tester of the clients
-- Test: the expected failure `redirected_delete_of_redis_py_is_refused_after_a_read_of_its_key` in `crates/tierkv-server/tests/server/libraries.rs`
+- Test: `direct_port_refuses_writes_without_a_redirect` in `crates/tierkv-server/tests/server/ports.rs`, since [the direct port refuses these commands](../write-routing.md)
 
 ## Symptom
 
@@ -22,3 +22,7 @@ one graceful stop failed 50 of 366 write pipelines, against 0 of 351. That is or
 ## Cost
 
 None
+
+## Resolution
+
+Release 0.3.0 closed what the sections above leave open: [writes have one destination](../write-routing.md), and the order check and the replica port are deleted.

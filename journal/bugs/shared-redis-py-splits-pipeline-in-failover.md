@@ -1,9 +1,9 @@
 # In a failover, a resent `SET` of a shared redis-py client can undo its `DEL`
 
 - ID: v-clients-2
-- State: no fix exists
+- State: fixed
 - Found by: an independent model tester of the clients
-- Test: the expected failure `write_that_is_resent_after_a_failover_does_not_undo_its_delete` in `crates/tierkv-server/tests/server/libraries.rs`
+- Test: `direct_port_refuses_writes_without_a_redirect` in `crates/tierkv-server/tests/server/ports.rs`, since [the direct port refuses these commands](../write-routing.md)
 
 ## Symptom
 
@@ -22,3 +22,7 @@ A client for each thread, or the endpoint, avoids it.
 ## Cost
 
 None
+
+## Resolution
+
+Release 0.3.0 closed what the sections above leave open: [writes have one destination](../write-routing.md), and the order check and the replica port are deleted.

@@ -3,7 +3,7 @@
 - ID: test-clients-8
 - State: fixed
 - Found by: an independent model tester of the clients
-- Test: `redis_py_pipeline_that_is_split_in_a_planned_move_fails_unless_it_only_increments` in `crates/tierkv-server/tests/server/libraries.rs`
+- Test: `direct_port_refuses_writes_without_a_redirect` in `crates/tierkv-server/tests/server/ports.rs`, since [the direct port refuses these commands](../write-routing.md)
 
 ## Symptom
 

@@ -1,9 +1,9 @@
 # A split redis-py pipeline that is slow to send can undo its `DEL`
 
 - ID: x-clients-5, x-clients-7
-- State: open
+- State: fixed
 - Found by: an independent model tester of the clients
-- Test: the expected failures `split_redis_py_pipeline_that_takes_eight_seconds_to_send_fails` and `split_redis_py_pipeline_whose_slot_returns_during_the_send_fails` in `crates/tierkv-server/tests/server/libraries.rs`
+- Test: `direct_port_refuses_writes_without_a_redirect` in `crates/tierkv-server/tests/server/ports.rs`, since [the direct port refuses these commands](../write-routing.md)
 
 ## Symptom
 
@@ -22,3 +22,7 @@ If the slot returns to its former owner, no fix exists: the `SET` is not redirec
 ## Cost
 
 None
+
+## Resolution
+
+Release 0.3.0 closed what the sections above leave open: [writes have one destination](../write-routing.md), and the order check and the replica port are deleted.

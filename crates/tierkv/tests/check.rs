@@ -29,10 +29,16 @@ fn history_under_faults_keeps_the_promises_with_erase_blocks() {
 }
 
 #[test]
+#[ignore = "runs a cluster for 80 s"]
+fn history_with_direct_writes_keeps_the_promises() {
+    run_check("--direct --nodes 4 --duration 40s --erasure-deadline 20s");
+}
+
+#[test]
 #[ignore = "runs a cluster for 60 s"]
 fn outage_with_refused_requests_is_survived() {
     run_check(
-        "--scenario outage --nodes 4 --duration 20s --write-rate 2000 --read-rate 2000 --write-queue-limit 4MB --node-arg=--threads=2",
+        "--scenario outage --direct --nodes 4 --duration 20s --write-rate 2000 --read-rate 2000 --write-queue-limit 4MB --node-arg=--threads=2",
     );
 }
 
@@ -40,7 +46,7 @@ fn outage_with_refused_requests_is_survived() {
 #[ignore = "runs a cluster for 60 s"]
 fn outage_is_survived_through_the_endpoint() {
     run_check(
-        "--scenario outage --through-endpoint --nodes 4 --duration 20s --write-rate 2000 --read-rate 2000 --write-queue-limit 4MB --node-arg=--threads=2",
+        "--scenario outage --nodes 4 --duration 20s --write-rate 2000 --read-rate 2000 --write-queue-limit 4MB --node-arg=--threads=2",
     );
 }
 
@@ -48,7 +54,7 @@ fn outage_is_survived_through_the_endpoint() {
 #[ignore = "runs a cluster for 60 s"]
 fn outage_with_hung_requests_is_survived() {
     run_check(
-        "--scenario outage --outage timeout --nodes 1 --duration 20s --write-rate 2000 --read-rate 2000 --write-queue-limit 16MB --node-arg=--threads=2",
+        "--scenario outage --direct --outage timeout --nodes 1 --duration 20s --write-rate 2000 --read-rate 2000 --write-queue-limit 16MB --node-arg=--threads=2",
     );
 }
 
@@ -72,4 +78,10 @@ fn churn_with_crashes_loses_no_segment() {
 #[ignore = "runs a cluster for 170 s"]
 fn failover_and_rolling_restart_meet_their_limits() {
     run_check("--scenario failover --nodes 4 --read-rate 2000 --write-rate 300");
+}
+
+#[test]
+#[ignore = "runs a cluster for 170 s"]
+fn failover_and_rolling_restart_meet_their_limits_on_the_direct_port() {
+    run_check("--scenario failover --direct --nodes 4 --read-rate 2000 --write-rate 300");
 }

@@ -6,6 +6,7 @@ mod arrivals;
 mod compare;
 mod dataset;
 mod earlier_writes;
+mod endpoints;
 mod generated;
 mod generator;
 mod mixed;
@@ -68,8 +69,9 @@ enum Command {
 pub struct Args {
     #[command(subcommand)]
     command: Option<Command>,
-    /// One or more nodes, separated by commas
-    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', default_value = "127.0.0.1:7000")]
+    /// Endpoints of one cluster, separated by commas, over which the load is spread. With a direct port, each
+    /// request goes to its owner instead [default: all endpoints of `tierkv dev`]
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
     pub address: Vec<String>,
     /// Phases to execute, separated by commas
     #[arg(long, value_enum, value_delimiter = ',', default_value = "load,run,verify")]
@@ -135,11 +137,12 @@ pub fn run_benchmark(args: &Args) -> anyhow::Result<Report> {
         "with --generator-count above 1, finish --phases load in every process before starting --phases run"
     );
     args.traffic.validate(&args.data)?;
-    let seeds = args
-        .address
-        .iter()
-        .map(|address| resolve_address(address))
-        .collect::<Result<Vec<_>, _>>()?;
+    let seeds = match &args.address[..] {
+        [] => endpoints::list_dev_endpoints(&args.generator.credentials)?,
+        addresses => {
+            addresses.iter().map(|address| resolve_address(address)).collect::<Result<_, _>>()?
+        }
+    };
     let generator = Generator::connect(&seeds, args.data.clone(), args.generator.clone())?;
     let initial_nodes = generator.topology.get_topology().nodes.clone();
     if !args.skip_write_barrier {

@@ -86,6 +86,10 @@ pub struct Pool {
     nodes: Vec<Node>,
     /// For each slot, an index into `nodes`.
     owners: Vec<u16>,
+    /// If not empty, indexes into `nodes` that replace `owners`: pipelines go to each in turn.
+    endpoints: Vec<u16>,
+    /// For each lane, the number of the pipeline that last used it, and how many have.
+    lane_turns: [(u64, usize); 2],
     pub connections: Slab<Connection>,
     /// Connections that were selected since the last flush.
     pub unflushed: Vec<usize>,
@@ -109,6 +113,8 @@ impl Pool {
             registry,
             nodes: Vec::new(),
             owners: vec![0; SLOT_COUNT],
+            endpoints: Vec::new(),
+            lane_turns: Default::default(),
             connections: Slab::new(),
             unflushed: Vec::new(),
             pipeline_number: 0,
@@ -129,6 +135,7 @@ impl Pool {
         let indexes: Vec<_> =
             topology.nodes.iter().map(|&address| self.register_node(address)).collect();
         self.owners = topology.owners.iter().map(|&owner| indexes[usize::from(owner)]).collect();
+        self.endpoints = if topology.has_endpoints { indexes } else { Vec::new() };
     }
 
     pub fn set_owner(&mut self, slot: u16, address: SocketAddr) {
@@ -140,7 +147,7 @@ impl Pool {
         self.pipeline_number += 1;
     }
 
-    /// Returns the current pipeline's connection to the owner of `slot`, or `None` if that node is unreachable.
+    /// Returns the current pipeline's connection for `slot`, or `None` if its node is unreachable.
     #[inline]
     pub fn select_connection(
         &mut self,
@@ -148,12 +155,24 @@ impl Pool {
         lane: Lane,
         now_ns: u64,
     ) -> Option<&mut Connection> {
-        let node_index = usize::from(self.owners[usize::from(slot)]);
+        let node_index = self.select_node(slot, lane);
         let token = match self.nodes[node_index].lanes[lane as usize].selection {
             Some((pipeline_number, token)) if pipeline_number == self.pipeline_number => token,
             _ => self.acquire_connection(node_index, lane, now_ns)?,
         };
         Some(&mut self.connections[token])
+    }
+
+    #[inline]
+    fn select_node(&mut self, slot: u16, lane: Lane) -> usize {
+        if self.endpoints.is_empty() {
+            return self.owners[usize::from(slot)].into();
+        }
+        let (pipeline_number, pipeline_count) = &mut self.lane_turns[lane as usize];
+        if std::mem::replace(pipeline_number, self.pipeline_number) != self.pipeline_number {
+            *pipeline_count += 1;
+        }
+        self.endpoints[*pipeline_count % self.endpoints.len()].into()
     }
 
     /// Prefers an idle connection, then a new one, then the one whose pending requests are oldest.

@@ -9,6 +9,7 @@ use anyhow::{Context, bail};
 use parking_lot::Mutex;
 
 use crate::client::{Client, Credentials, Reply, resolve_address};
+use crate::endpoints::list_ready_endpoints;
 
 pub const SLOT_COUNT: usize = 16384;
 const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
@@ -30,6 +31,8 @@ pub struct Topology {
     pub nodes: Vec<SocketAddr>,
     /// For each slot, the index of its owner in `nodes`.
     pub owners: Vec<u16>,
+    /// Each of `nodes` serves every slot.
+    pub has_endpoints: bool,
 }
 
 impl Topology {
@@ -45,15 +48,21 @@ impl Topology {
         match reply {
             Reply::Array(ranges) => Self::parse(address, &ranges),
             Reply::Error(message) if message.starts_with("ERR") => {
-                Ok(Self { nodes: vec![address], owners: vec![0; SLOT_COUNT] })
+                Ok(Self::from_endpoints(vec![address]))
             }
             Reply::Error(message) => bail!("{address} refused CLUSTER SLOTS: {message}"),
             _ => bail!("{address} sent a CLUSTER SLOTS reply that is not an array"),
         }
     }
 
+    fn from_endpoints(nodes: Vec<SocketAddr>) -> Self {
+        let owners = (0..nodes.len() as u16).cycle().take(SLOT_COUNT).collect();
+        Self { nodes, owners, has_endpoints: true }
+    }
+
     fn parse(source: SocketAddr, ranges: &[Reply]) -> anyhow::Result<Self> {
-        let mut topology = Self { nodes: Vec::new(), owners: vec![u16::MAX; SLOT_COUNT] };
+        let mut topology =
+            Self { nodes: Vec::new(), owners: vec![u16::MAX; SLOT_COUNT], has_endpoints: false };
         for range in ranges {
             let (first, last, host, port) = parse_range(range)
                 .with_context(|| format!("{source} sent a malformed slot range"))?;
@@ -117,14 +126,18 @@ pub struct TopologyWatcher {
 }
 
 impl TopologyWatcher {
-    /// Fetches the topology from the first of `seeds` that replies. The thread ends when the watcher is dropped.
+    /// Fetches the topology from the first of `seeds` that replies. If that is an endpoint, all of them
+    /// are used. The thread ends when the watcher is dropped.
     pub fn start(seeds: &[SocketAddr], credentials: &Credentials) -> anyhow::Result<Arc<Self>> {
         let mut topology = Err(anyhow::anyhow!("no address was given"));
         for &seed in seeds {
             topology =
                 topology.or_else(|_| Topology::fetch(seed, credentials, Duration::from_secs(5)));
         }
-        let watcher = Arc::new(Self::new(topology?));
+        let watcher = Arc::new(Self::new(match topology? {
+            Topology { has_endpoints: true, .. } => Topology::from_endpoints(seeds.to_vec()),
+            topology => topology,
+        }));
         let (weak, mut candidates, credentials) =
             (Arc::downgrade(&watcher), seeds.to_vec(), credentials.clone());
         std::thread::Builder::new().name("topology".into()).spawn(move || {
@@ -144,8 +157,10 @@ impl TopologyWatcher {
     /// Assigns the slots round-robin to the non-cluster endpoints at `addresses`, so that most requests
     /// are forwarded. The topology is never refreshed.
     pub fn create_for_endpoints(addresses: &[SocketAddr]) -> Arc<Self> {
-        let owners = (0..addresses.len() as u16).cycle().take(SLOT_COUNT).collect();
-        Arc::new(Self::new(Topology { nodes: addresses.to_vec(), owners }))
+        Arc::new(Self::new(Topology {
+            has_endpoints: false,
+            ..Topology::from_endpoints(addresses.to_vec())
+        }))
     }
 
     fn new(topology: Topology) -> Self {
@@ -159,6 +174,13 @@ impl TopologyWatcher {
     /// Asks a different candidate each time, because one node's view may be stale.
     fn refresh_topology(&self, candidates: &mut Vec<SocketAddr>, credentials: &Credentials) {
         let current = self.get_topology();
+        if current.has_endpoints {
+            let endpoints = list_ready_endpoints(candidates, credentials, REFRESH_TIMEOUT);
+            if !endpoints.is_empty() {
+                self.set_topology(Topology::from_endpoints(endpoints));
+            }
+            return;
+        }
         for node in &current.nodes {
             if !candidates.contains(node) {
                 candidates.push(*node);
@@ -167,11 +189,14 @@ impl TopologyWatcher {
         for _ in 0..candidates.len() {
             candidates.rotate_left(1);
             if let Ok(topology) = Topology::fetch(candidates[0], credentials, REFRESH_TIMEOUT) {
-                *self.current.lock() = Arc::new(topology);
-                self.version.fetch_add(1, Ordering::Release);
-                return;
+                return self.set_topology(topology);
             }
         }
+    }
+
+    fn set_topology(&self, topology: Topology) {
+        *self.current.lock() = Arc::new(topology);
+        self.version.fetch_add(1, Ordering::Release);
     }
 
     pub fn get_topology(&self) -> Arc<Topology> {

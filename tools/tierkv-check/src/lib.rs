@@ -72,6 +72,12 @@ pub struct Args {
     /// Seeds the fault schedule [default: random]
     #[arg(long)]
     pub seed: Option<u64>,
+    /// Write on the direct ports, as the tools do, instead of through the endpoints and shard ports
+    #[arg(long)]
+    pub direct: bool,
+    /// The default; accepted for scripts of release 0.2.0
+    #[arg(long, hide = true, conflicts_with = "direct")]
+    pub through_endpoint: bool,
     /// Print the report as JSON
     #[arg(long)]
     pub json: bool,
@@ -89,7 +95,7 @@ pub struct Args {
     /// The cluster's erase_block: 0s, or at least a day [default: 7d]
     #[arg(long, value_name = "DURATION", help_heading = "Own cluster")]
     pub erase_block: Option<String>,
-    /// First port to try; PORT+1000 and PORT+2000 are used too [default: random]
+    /// First port to try; PORT+1000 to PORT+4000 are used too [default: random]
     #[arg(long, value_parser = value_parser!(u16).range(1024..60000), help_heading = "Own cluster")]
     pub port: Option<u16>,
     /// Latency profile of the S3 stand-in
@@ -105,7 +111,8 @@ pub struct Args {
     #[arg(long, required_if_eq("scenario", "upgrade"), help_heading = "Own cluster")]
     pub old_binary: Option<PathBuf>,
 
-    /// Every node of a running test cluster, separated by commas. No process is started or stopped
+    /// The direct port of every node of a running test cluster, separated by commas. Each endpoint must be at
+    /// PORT+3000. No process is started or stopped
     #[arg(
         long,
         value_name = "HOST:PORT",
@@ -133,9 +140,6 @@ pub struct Args {
     #[arg(long, help_heading = "Scenario faults")]
     pub history_file: Option<PathBuf>,
 
-    /// Send the load of S1-S3 to the nodes' non-cluster endpoints instead of their cluster ports
-    #[arg(long, help_heading = "Other scenarios")]
-    pub through_endpoint: bool,
     /// Row reads per second
     #[arg(long, help_heading = "Other scenarios")]
     pub read_rate: Option<u64>,

@@ -1,4 +1,4 @@
-//! `tierkv bench compare` and `tierkv bench tiers`, which start their own clusters.
+//! `tierkv bench`. Its subcommands start their own clusters.
 
 use std::path::Path;
 use std::process::Command;
@@ -77,6 +77,28 @@ fn tiers_reports_the_roofline_and_stalls_the_disk() {
         assert!((2.0..=10.0).contains(&read_count), "{roofline}");
         assert!(roofline["p99_ratio"].as_f64() > Some(0.0) && log.contains("roofline  ratio"));
     }
+}
+
+#[test]
+fn main_job_uses_every_endpoint_or_the_direct_ports() {
+    let cluster = crate::harness::Cluster::start(2, 4, "");
+    let run_job = |address: &str| {
+        let flags = "--keys 500 --duration 1s --read-rate 2000 --write-rate 200 --json --quiet";
+        let report = run_to_json(
+            create_command().args(["bench", "--address", address]).args(flags.split(' ')),
+        );
+        assert_eq!(report["node_count"], 2);
+        assert_eq!(report["wrong_answers"], 0);
+        [0, 1].map(|index| {
+            cluster.fetch_status(index).pointer("/server/commands_total_by_tier/forwarded").unwrap()
+                != 0
+        })
+    };
+    assert_eq!(run_job(&cluster.get_address(0)), [false; 2]);
+    assert_eq!(
+        run_job(&[0, 1].map(|index| cluster.get_endpoint_address(index)).join(",")),
+        [true; 2]
+    );
 }
 
 #[test]

@@ -70,6 +70,11 @@ fn invalid_file_gives_one_line_that_names_the_cause() {
         // The resolver expands this name to 127.0.1.1 without a query.
         ("advertise = '127.257:7000'\npeer_listen = '0.0.0.0:8000'", "loopback address 127.0.1.1"),
         ("listen = '127.0.0.1:65000'", "--peer-listen"),
+        ("shard_advertise = 'localhost:7000'", "is the direct address of node a"),
+        ("shard_advertise = 'a:1'\nshard_listen = '127.0.0.2:7000'", "need different ports"),
+        ("shard_advertise = 'a:1'\nshard_listen = '0.0.0.0:11000'", "without authentication"),
+        ("shard_advertise = '0.0.0.0:11000'", "expected a HOST:PORT"),
+        ("shard_advertise = 'redis://a:11000'", "expected a HOST:PORT"),
         (&"#".repeat(2 << 20), "exceeds the limit"),
     ] {
         let error = run_to_error(&mut create_check(lines).0);
@@ -88,6 +93,42 @@ fn invalid_flag_or_variable_gives_one_line_that_names_it() {
     assert!(error.contains("--memory-cache"), "{error}");
     let error = run_to_error(create_command().arg("serve"));
     assert!(error.contains("--store") && error.contains("--node-id"), "{error}");
+}
+
+#[test]
+fn removed_setting_names_its_upgrade_step() {
+    for key in ["replica_listen", "topology_reload_timeout"] {
+        let flag = format!("--{}", key.replace('_', "-"));
+        for error in [
+            run_to_error(&mut create_check(&format!("{key} = '1'")).0),
+            run_to_error(create_check("").0.env(format!("TIERKV_{}", key.to_uppercase()), "1")),
+            run_to_error(create_check("").0.args([&flag, "1"])),
+            run_to_error(create_check("").0.arg(format!("{flag}=1"))),
+        ] {
+            assert!(
+                error.contains(&format!("{key} was removed; to upgrade, delete it")),
+                "{error}"
+            );
+        }
+    }
+}
+
+#[test]
+fn shard_port_cannot_take_the_direct_address_of_a_stopped_node() {
+    let mut cluster = crate::harness::Cluster::start(1, 1, "");
+    cluster.stop_node(0);
+    let address = cluster.get_address(0);
+    for flags in [
+        &["--shard-advertise", &address][..],
+        &["--shard-advertise", "balancer:1", "--shard-listen", &address],
+    ] {
+        let output = cluster.create_serve_command(1).args(flags).output().unwrap();
+        let error = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            !output.status.success() && error.contains("direct address of node node0"),
+            "{error}"
+        );
+    }
 }
 
 #[test]

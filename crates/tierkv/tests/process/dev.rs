@@ -6,7 +6,8 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
-use tierkv_testkit::ports::PortAllocator;
+use tierkv_testkit::client::{Client as Connection, Credentials, Reply};
+use tierkv_testkit::ports::{PortAllocator, get_shard_address};
 
 use crate::harness::{Client, Process, WAIT_TIMEOUT, create_command, run_to_error, wait_until};
 use crate::model::Model;
@@ -54,6 +55,32 @@ fn data_outlives_dev_and_children_do_not() {
     let other_addresses = ports.allocate_range(5).unwrap();
     let (_process, mut client) = start_dev(directory.path(), &other_addresses, 1);
     model.check_values(&mut client);
+}
+
+#[test]
+fn shard_address_spreads_connections_and_outlasts_a_node() {
+    let (directory, mut ports) = (tempfile::tempdir().unwrap(), PortAllocator::new(None));
+    let addresses = ports.allocate_range(4).unwrap();
+    let (_dev, shard_address) =
+        (start_dev(directory.path(), &addresses, 3), get_shard_address(addresses[0]));
+    let connect =
+        || Connection::connect(shard_address, &Credentials::default(), WAIT_TIMEOUT).unwrap();
+    let mut pids = std::collections::BTreeSet::new();
+    for count in 1..=3 {
+        let mut connection = connect();
+        assert_eq!(connection.execute(&["INCR", "key"]).unwrap(), Reply::Integer(count));
+        let nodes = connection.execute(&["CLUSTER", "NODES"]).unwrap();
+        assert!(nodes.as_text().unwrap().contains(&format!(" {shard_address}@")), "{nodes:?}");
+        pids.insert(connection.get_info().unwrap()["process_id"] as i32);
+    }
+    assert_eq!(pids.len(), 3);
+    let pid = rustix::process::Pid::from_raw(pids.pop_first().unwrap()).unwrap();
+    rustix::process::kill_process(pid, Signal::KILL).unwrap();
+    wait_until("every new connection reads the key", || {
+        (0..3).all(|_| {
+            connect().execute(&["GET", "key"]).is_ok_and(|reply| reply.as_text() == Some("3"))
+        })
+    });
 }
 
 #[test]

@@ -19,8 +19,11 @@ fn random_commands_match_valkey_across_flushes_and_compactions() {
             if seed < 2 { cluster.get_endpoint_address(0) } else { cluster.get_address(0) };
         let mut actual = Connection::connect(address, protocol).unwrap();
         actual.call(&DIRECT_ROUTING_COMMAND).unwrap();
-        let result = compare_targets(&mut expected, &mut actual, Workload::new(seed, 5000));
-        result.unwrap_or_else(|error| panic!("seed {seed}, {protocol:?}: {error}"));
+        for uses_collections in [false, true] {
+            let workload = Workload { uses_collections, ..Workload::new(seed, 5000) };
+            let result = compare_targets(&mut expected, &mut actual, workload);
+            result.unwrap_or_else(|error| panic!("seed {seed}, {protocol:?}: {error}"));
+        }
     }
     assert!(cluster.sum_statistic(crate::durability::COMPACTION_STEPS) > 0);
 }

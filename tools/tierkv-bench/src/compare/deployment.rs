@@ -257,7 +257,11 @@ impl Deployment {
             return Topology::fetch(self.addresses[0], &self.credentials, TIMEOUT);
         }
         let owners = (0..SLOT_COUNT).map(|slot| (slot * self.addresses.len() / SLOT_COUNT) as u16);
-        Ok(Topology { nodes: self.addresses.clone(), owners: owners.collect() })
+        Ok(Topology {
+            nodes: self.addresses.clone(),
+            owners: owners.collect(),
+            has_endpoints: false,
+        })
     }
 
     pub fn fetch_store_totals(&self) -> anyhow::Result<StoreTotals> {

@@ -89,9 +89,12 @@ impl Deployment {
                     [advertised_address, listen_address].map(ports::get_peer_address);
                 network.start_relay(index, relay, destination)?;
                 link_relay::start_link_relay(network.clone(), index, relay, destination)?;
-                let [relay, destination] =
-                    [advertised_address, listen_address].map(ports::get_proxy_address);
-                client_link.start_relay(relay, destination)?;
+                for get_address in [ports::get_proxy_address, ports::get_shard_address] {
+                    client_link.start_relay(
+                        get_address(advertised_address),
+                        get_address(listen_address),
+                    )?;
+                }
             }
             if options.has_store_relays {
                 node_store_address = ports.allocate_address()?;
@@ -172,6 +175,9 @@ impl Deployment {
                 &self.settings,
             );
             let peer_address = ports::get_peer_address(node.advertised_address);
+            // The clients choose among the shard ports themselves, so no load balancer is needed.
+            let shard_address = ports::get_shard_address(self.nodes[0].advertised_address);
+            command.env("TIERKV_SHARD_ADVERTISE", shard_address.to_string());
             command.args(["--advertise", &node.advertised_address.to_string()]);
             command
                 .args(["--peer-advertise", &peer_address.to_string()])

@@ -2,7 +2,6 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use rand::seq::IndexedRandom;
 use tierkv_bench::topology::get_tag_slot;
 use tierkv_history::expiring_row::{ROW_CLIENTS, Role, RowEvent, RowOperation, RowOutcome};
 use tierkv_testkit::client::Reply;
@@ -29,8 +28,7 @@ struct ExpiringRow<'a> {
 impl ExpiringRow<'_> {
     fn run_client(&self, role: Role, pipeline_count: usize) -> Vec<RowEvent> {
         let (mut session, mut events) = (Session::new(self.recorder), Vec::new());
-        let entry_address = self.recorder.proxy_addresses.choose(&mut rand::rng());
-        session.entry_address = entry_address.copied().filter(|_| rand::random_ratio(1, 4));
+        session.entry_address = self.recorder.choose_entry_address(true);
         for _ in 0..pipeline_count {
             std::thread::sleep(Duration::from_millis(rand::random_range(1..60)));
             events.extend(self.send_pipeline(&mut session, role));

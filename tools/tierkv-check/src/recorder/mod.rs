@@ -15,12 +15,13 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rand::Rng;
+use rand::seq::IndexedRandom;
 use tierkv_bench::statistics::add_count;
 use tierkv_bench::topology::TopologyWatcher;
 use tierkv_history::Event;
 use tierkv_history::expiring_row::RowEvent;
 use tierkv_testkit::client::{Client, Credentials, Reply};
-use tierkv_testkit::ports::get_proxy_address;
+use tierkv_testkit::ports::{get_proxy_address, get_shard_address};
 
 pub use self::keys::{Key, MAX_TTL, Step};
 pub use self::session::{Session, create_command};
@@ -40,7 +41,9 @@ pub struct Recorder {
     pub key_prefix: String,
     has_erase_block: bool,
     addresses: Vec<SocketAddr>,
-    /// The non-cluster endpoints. They are known only for nodes that the check has started.
+    /// Writes may use the direct ports.
+    has_direct_writes: bool,
+    /// The endpoints, and the shard ports of the nodes that the check has started.
     proxy_addresses: Vec<SocketAddr>,
     credentials: Credentials,
     topology: Arc<TopologyWatcher>,
@@ -80,14 +83,16 @@ fn has_erase_block(target: &Target) -> anyhow::Result<bool> {
 }
 
 impl Recorder {
-    pub fn new(target: &Target, start: Instant) -> anyhow::Result<Self> {
+    pub fn new(target: &Target, has_direct_writes: bool, start: Instant) -> anyhow::Result<Self> {
         Ok(Self {
             start,
             key_prefix: format!("check-{:08x}", rand::random::<u32>()),
             has_erase_block: has_erase_block(target)?,
             addresses: target.addresses.clone(),
+            has_direct_writes,
             proxy_addresses: (target.deployment.iter().flat_map(|deployment| &deployment.nodes))
-                .map(|node| get_proxy_address(node.advertised_address))
+                .map(|node| get_shard_address(node.advertised_address))
+                .chain(target.addresses.iter().copied().map(get_proxy_address))
                 .collect(),
             credentials: target.credentials.clone(),
             topology: TopologyWatcher::start(&target.addresses, &target.credentials)?,
@@ -159,6 +164,12 @@ impl Recorder {
 
     pub fn list_keys(&self) -> Vec<Key> {
         (0..self.key_count.load(Ordering::Relaxed)).map(|index| self.create_key(index)).collect()
+    }
+
+    /// Returns a random forwarding port, or `None` for the direct port of the key's owner.
+    fn choose_entry_address(&self, is_writer: bool) -> Option<SocketAddr> {
+        let is_forwarded = (is_writer && !self.has_direct_writes) || rand::random_ratio(1, 4);
+        self.proxy_addresses.choose(&mut rand::rng()).copied().filter(|_| is_forwarded)
     }
 
     fn choose_key(&self, random: &mut impl Rng) -> Key {

@@ -39,13 +39,15 @@ pub struct Session<'a> {
     connections: BTreeMap<SocketAddr, Client>,
     /// The latest MOVED: the slot, its owner, and the topology version that it corrects.
     redirect: Option<(u16, SocketAddr, u64)>,
-    /// If present, every slot goes to this non-cluster endpoint.
+    /// If present, every slot goes to this forwarding port. It changes when its connection fails.
     pub entry_address: Option<SocketAddr>,
 }
 
 impl<'a> Session<'a> {
     pub fn new(recorder: &'a Recorder) -> Self {
-        Self { recorder, connections: BTreeMap::new(), redirect: None, entry_address: None }
+        let entry_address =
+            recorder.choose_entry_address(true).filter(|_| !recorder.has_direct_writes);
+        Self { recorder, connections: BTreeMap::new(), redirect: None, entry_address }
     }
 
     pub fn get_owner(&self, slot: u16) -> SocketAddr {
@@ -75,7 +77,11 @@ impl<'a> Session<'a> {
                 Client::connect(address, &recorder.credentials, CONNECT_TIMEOUT).and_then(
                     |mut client| {
                         // A relay accepts connections for a dead node. This round trip keeps writes to it from becoming uncertain.
-                        client.declare_direct_routing()?;
+                        if recorder.has_direct_writes {
+                            client.declare_direct_routing()?;
+                        } else {
+                            client.execute(&["PING"])?;
+                        }
                         client.set_timeout(REPLY_TIMEOUT)?;
                         Ok(entry.insert(client))
                     },
@@ -93,10 +99,15 @@ impl<'a> Session<'a> {
         for (reply, _) in &exchange.replies {
             if recorder.proxy_addresses.contains(&address) {
                 match reply {
-                    Reply::Error(message) if message.starts_with("MOVED") => recorder
-                        .report_protocol_error(format!("the endpoint {address} sent {message}")),
+                    Reply::Error(message)
+                        if message.starts_with("MOVED") || message.starts_with("TRYAGAIN") =>
+                    {
+                        recorder.report_protocol_error(format!(
+                            "the forwarding port {address} sent {message}"
+                        ))
+                    }
                     Reply::Error(_) => {}
-                    _ => recorder.increment_count("answered by a non-cluster endpoint"),
+                    _ => recorder.increment_count("answered by a forwarding port"),
                 }
             }
             if let Reply::Error(message) = reply
@@ -108,6 +119,8 @@ impl<'a> Session<'a> {
         }
         if exchange.replies.len() < commands.len() {
             self.close_connection(address);
+            self.entry_address =
+                self.entry_address.and_then(|_| recorder.choose_entry_address(true));
             recorder.topology.request_refresh();
             std::thread::sleep(Duration::from_millis(20));
         }

@@ -27,8 +27,7 @@ fn run_client(
     while recorder.is_running() {
         std::thread::sleep(Duration::from_millis(rand::random_range(1..10)));
         let key = recorder.choose_key(&mut rand::rng());
-        let entry_address = recorder.proxy_addresses.choose(&mut rand::rng());
-        session.entry_address = entry_address.copied().filter(|_| rand::random_ratio(1, 4));
+        session.entry_address = recorder.choose_entry_address(is_writer);
         let owner = session.get_owner(key.slot);
         let change_waiting_count = |change: isize| {
             let mut counts = recorder.waiting_counts.lock();

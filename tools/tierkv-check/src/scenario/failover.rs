@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use rustix::process::Signal;
-use tierkv_bench::Generator;
 use tierkv_bench::topology::{Topology, get_tag_slot};
 use tierkv_testkit::client::Reply;
 
@@ -46,7 +45,7 @@ pub fn run(args: &Args, report: &mut Report) -> anyhow::Result<()> {
         .context("this scenario starts its own 3 or more nodes")?;
     let data = create_data_options(args, args.keys.unwrap_or(20_000));
     let generator =
-        Generator::connect(&target.addresses, data, create_generator_options(args, &target))?;
+        super::connect_generator(args, &target, data, create_generator_options(args, &target))?;
     generator.load_rows(&mut create_progress_logger(report, "load"))?;
     let traffic = create_traffic_options(
         args.read_rate.unwrap_or(10_000),

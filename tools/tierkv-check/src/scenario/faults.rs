@@ -15,6 +15,7 @@ use tierkv_bench::report::format_counts;
 use tierkv_history::expiring_row::{RowEvent, check_row_history};
 use tierkv_history::{Event, Operation, Outcome, Response, check_history};
 use tierkv_testkit::client::Reply;
+use tierkv_testkit::ports::get_proxy_address;
 
 use super::check_verify_passes;
 use crate::deployment::{Deployment, DeploymentOptions};
@@ -53,7 +54,7 @@ pub fn run(args: &Args, report: &mut Report) -> anyhow::Result<()> {
         has_network_relays: true,
     };
     let target = Target::open(args, report, options)?;
-    let recorder = Recorder::new(&target, report.start)?;
+    let recorder = Recorder::new(&target, args.direct, report.start)?;
     // The history is checked even if a phase fails, because it may show why.
     let result = run_phases(args, report, &target, &recorder, erasure_deadline);
     target.check_processes(report);
@@ -250,22 +251,19 @@ fn check_scan(
 ) -> anyhow::Result<()> {
     let (before, _) = read_keys(recorder, keys);
     let (pattern, mut listed) = (format!("{{{}:*", recorder.key_prefix), BTreeSet::new());
-    for &address in &target.addresses {
-        let (mut client, mut cursor) =
-            (target.connect(tierkv_testkit::ports::get_proxy_address(address))?, "0".to_owned());
-        loop {
-            let reply = client.execute(&["SCAN", &cursor, "MATCH", &pattern, "COUNT", "1000"])?;
-            let Reply::Array(page) = &reply else {
-                bail!("{address} answered SCAN with {reply:?}")
-            };
-            let [next_cursor, Reply::Array(names)] = &page[..] else {
-                bail!("{address} sent a malformed SCAN page")
-            };
-            listed.extend(names.iter().filter_map(Reply::as_text).map(str::to_owned));
-            cursor = next_cursor.as_text().unwrap_or("0").to_owned();
-            if cursor == "0" {
-                break;
-            }
+    let mut cursor = "0".to_owned();
+    for address in target.addresses.iter().copied().map(get_proxy_address).cycle() {
+        let reply = target
+            .connect(address)?
+            .execute(&["SCAN", &cursor, "MATCH", &pattern, "COUNT", "1000"])?;
+        let Reply::Array(page) = &reply else { bail!("{address} answered SCAN with {reply:?}") };
+        let [next_cursor, Reply::Array(names)] = &page[..] else {
+            bail!("{address} sent a malformed SCAN page")
+        };
+        listed.extend(names.iter().filter_map(Reply::as_text).map(str::to_owned));
+        cursor = next_cursor.as_text().unwrap_or("0").to_owned();
+        if cursor == "0" {
+            break;
         }
     }
     let (after, _) = read_keys(recorder, keys);

@@ -38,7 +38,7 @@ pub fn check_flushes(
 ) -> anyhow::Result<()> {
     use FlushFault::*;
     let ports = [
-        ("cluster port", target.addresses[0]),
+        ("direct port", target.addresses[0]),
         ("endpoint", get_proxy_address(target.addresses[0])),
     ];
     let cases = [None, PausedReceiver, PausedOwner, StoreOutage]

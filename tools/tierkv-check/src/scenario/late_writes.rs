@@ -7,6 +7,7 @@ use anyhow::{Context, ensure};
 use rustix::process::Signal;
 use tierkv_bench::topology::get_tag_slot;
 use tierkv_testkit::client::Reply;
+use tierkv_testkit::ports::{get_proxy_address, get_shard_address};
 
 use crate::deployment::Deployment;
 use crate::report::Report;
@@ -99,7 +100,13 @@ fn send_late_writes(
         connection.execute(&["PING"]).map(|_| connection)
     });
     let mut connections = connections.collect::<Result<Vec<_>, _>>()?;
-    let mut paused_connection = connections.remove(index);
+    let mut paused_connections = vec![connections.remove(index)];
+    // A forwarding port refuses such a write only if its own node has failed (A2, F4).
+    for get_address in [get_proxy_address, get_shard_address] {
+        let mut connection = target.connect(get_address(paused))?;
+        connection.execute(&["PING"])?;
+        paused_connections.push(connection);
+    }
 
     report.log_progress(format_args!("late writes: {}", deployment.nodes[index].id));
     deployment.send_signal(index, Signal::STOP);
@@ -115,7 +122,9 @@ fn send_late_writes(
     ensure!(is_deleted, "no successor acknowledged DEL within {RECOVERY_TIMEOUT:?}");
     let has_failback =
         wait_until(FAILBACK_TIMEOUT, || run_command(Some(paused), "EXISTS").is_some());
-    let _ = paused_connection.execute(&["SET", KEY, "1"]);
+    for connection in &mut paused_connections {
+        let _ = connection.execute(&["SET", KEY, "1"]);
+    }
 
     let mut key_count = None;
     wait_until(RECOVERY_TIMEOUT, || {

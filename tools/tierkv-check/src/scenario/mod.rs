@@ -18,7 +18,6 @@ use tierkv_bench::options::{
 };
 use tierkv_bench::report::format_counts;
 use tierkv_bench::statistics::{Counts, Summary};
-use tierkv_bench::topology::TopologyWatcher;
 use tierkv_bench::{Generator, PhaseReport};
 use tierkv_testkit::ports::get_proxy_address;
 
@@ -71,12 +70,8 @@ fn connect_generator(
     data: DataOptions,
     options: GeneratorOptions,
 ) -> anyhow::Result<Generator> {
-    let mut generator = Generator::connect(&target.addresses, data, options)?;
-    if args.through_endpoint {
-        let endpoints = Vec::from_iter(target.addresses.iter().copied().map(get_proxy_address));
-        generator.topology = TopologyWatcher::create_for_endpoints(&endpoints);
-    }
-    Ok(generator)
+    let get_address = |&address| if args.direct { address } else { get_proxy_address(address) };
+    Generator::connect(&Vec::from_iter(target.addresses.iter().map(get_address)), data, options)
 }
 
 /// Traffic that runs until it is stopped.

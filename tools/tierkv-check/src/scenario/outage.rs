@@ -315,7 +315,7 @@ fn check_outage(
     report.require("no write is acknowledged without the store", inner.writes == 0, inner.writes);
     // The endpoint refuses a write that has waited for an earlier one of its connection and slot.
     let queued_count = outage.write_errors.get("INDETERMINATE").copied().unwrap_or(0);
-    let max_unavailable_count = if args.through_endpoint { queued_count / 50 } else { 0 };
+    let max_unavailable_count = if args.direct { 0 } else { queued_count / 50 };
     let has_allowed_codes = outage.write_errors.iter().all(|(code, count)| {
         code == "OOM"
             || code == "INDETERMINATE"

@@ -1,6 +1,7 @@
 //! A rolling upgrade from `--old-binary`, and then `tierkv upgrade`, under checked load through the endpoint.
 
 use anyhow::{Context, ensure};
+use tierkv_bench::topology::TopologyWatcher;
 
 use super::*;
 use crate::deployment::DeploymentOptions;

@@ -64,13 +64,13 @@ impl Session {
                 return Err(Refusal::Fixed(NO_CLUSTER_ERROR));
             }
             CommandId::Tierkv if get_keyword(arguments, 1) == "ingest" => {
-                return Err(Refusal::Fixed("ERR TIERKV INGEST needs the cluster port"));
+                return Err(Refusal::Fixed("ERR TIERKV INGEST needs the direct port"));
             }
             CommandId::Tierkv if get_keyword(arguments, 1) == "generation" => {
-                return Err(Refusal::Fixed("ERR TIERKV GENERATION needs the cluster port"));
+                return Err(Refusal::Fixed("ERR TIERKV GENERATION needs the direct port"));
             }
             CommandId::Tierkv if get_keyword(arguments, 1) == "warm" => {
-                return Err(Refusal::Fixed("ERR TIERKV WARM needs the cluster port"));
+                return Err(Refusal::Fixed("ERR TIERKV WARM needs the direct port"));
             }
             CommandId::Watch => return self.start_guarded_watch(request, Self::forward_watch),
             CommandId::Scan | CommandId::DbSize if !self.replies.is_empty() => {
@@ -184,7 +184,7 @@ impl Session {
             ProxyWatch { remote, slot, is_cross_slot: false, command_count: 0, size_bytes }
         });
         if watch.slot != slot {
-            // As on the cluster port, `EXEC` reports the error.
+            // As on the direct port, `EXEC` reports the error.
             watch.is_cross_slot = true;
             self.get_writer().write_ok();
             return Ok(self.finish_immediate(request));

@@ -208,6 +208,7 @@ impl DevArgs {
             format!("  {:<12} {address:<23} pid {}\n", child.name, child.get_pid().unwrap_or(0))
         };
         let (address, endpoint_port) = (format_address(self.port), self.port + PROXY_PORT_OFFSET);
+        let endpoints = self.list_node_ports().map(|port| format_address(port + PROXY_PORT_OFFSET));
         format!(
             "tierkv is ready: {} nodes serve all {SLOT_COUNT} slots in {} namespaces.\n\n{}\n\
              Data and logs are in {}; the store is {STORE_URL}. Press Ctrl-C to stop.\n\n\
@@ -222,7 +223,7 @@ impl DevArgs {
             self.dir.display(),
             format_address(endpoint_port),
             self.get_balancer_address(),
-            format_address(endpoint_port),
+            endpoints.collect::<Vec<_>>().join(","),
         )
     }
 }

@@ -7,8 +7,9 @@ use super::{Fixture, connect, create_import, read_hash};
 use crate::harness::wait_until;
 
 fn run_direct_command(fixture: &Fixture, command: &str) -> redis::Value {
-    let mut client =
-        redis::Client::open(format!("redis://{}", fixture.cluster.get_address(0))).unwrap();
+    let url = format!("redis://{}", fixture.cluster.get_address(0));
+    let mut client = redis::Client::open(url).unwrap().get_connection().unwrap();
+    redis::cmd("CLIENT").arg("ROUTING").arg("DIRECT").exec(&mut client).unwrap();
     redis::Cmd::new().arg(Vec::from_iter(command.split(' '))).query(&mut client).unwrap()
 }
 

@@ -86,6 +86,7 @@ fn simulate_phase<S: Source>(
     create_source: impl Fn(Partition) -> S,
 ) -> Statistics {
     let topology = Topology {
+        has_endpoints: false,
         nodes: vec!["127.0.0.1:1".parse().unwrap(); 2],
         owners: (0..SLOT_COUNT as u16).map(|slot| slot % 2).collect(),
     };
