@@ -43,7 +43,7 @@ fn write_round(client: &mut Client, keys: &[String], round: usize) {
 #[ignore = "needs valkey-server on PATH"]
 fn live_cluster_is_copied_through_kills_of_the_tool_and_of_a_node() {
     let (sources, directory) = (Valkey::start_cluster(), tempfile::tempdir().unwrap());
-    let mut writer = Client::new(&sources.each_ref().map(|source| source.address));
+    let mut writer = Client::for_valkey(&sources.each_ref().map(|source| source.address));
     let mut target = Cluster::start(3, 6, "");
     let keys: Vec<_> = (0..KEY_COUNT).map(|index| format!("key:{index}")).collect();
     write_round(&mut writer, &keys, 0);
@@ -134,7 +134,7 @@ fn key_that_expires_between_its_read_and_its_import_keeps_no_older_value() {
     let source = Valkey::start(&["--enable-debug-command", "yes"]);
     source.execute("DEBUG SET-ACTIVE-EXPIRE 0");
     let (target, directory) = (Cluster::start(1, 3, ""), tempfile::tempdir().unwrap());
-    let mut writer = Client::new(&[source.address]);
+    let mut writer = Client::for_valkey(&[source.address]);
     let keys: Vec<_> = (0..KEY_COUNT).map(|index| format!("key:{index}")).collect();
     write_round(&mut writer, &keys, 0);
     let log_file = directory.path().join("log");

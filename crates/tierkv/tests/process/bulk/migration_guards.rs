@@ -62,7 +62,7 @@ impl Fixture {
 fn resume_is_refused_if_one_source_node_has_lost_its_keys() {
     let (sources, fixture) = (Valkey::start_cluster(), Fixture::start());
     let writes = (0..10_000).map(|index| vec!["SET".into(), index.to_string(), "value".into()]);
-    Client::new(&sources.each_ref().map(|source| source.address))
+    Client::for_valkey(&sources.each_ref().map(|source| source.address))
         .run_commands(&Vec::from_iter(writes));
     drop(fixture.start_migration(&sources[0], &[]));
     fixture.take_migration_log();

@@ -63,6 +63,15 @@ impl Client {
         Self { addresses, connection: None, retried_codes: vec!["UNAVAILABLE", "INDETERMINATE"] }
     }
 
+    /// Returns a client of Valkey servers, which sends a redirected command to each of them in turn.
+    pub fn for_valkey(addresses: &[SocketAddr]) -> Self {
+        Self {
+            addresses: addresses.into(),
+            connection: None,
+            retried_codes: vec!["MOVED", "CLUSTERDOWN"],
+        }
+    }
+
     fn send_pipeline(&mut self, commands: &[&[String]]) -> io::Result<Vec<Reply>> {
         let mut connection =
             self.connection.take().map_or_else(|| connect(self.addresses[0]), Ok)?;
@@ -74,6 +83,10 @@ impl Client {
             for _ in chunk {
                 replies.push(Reply::from_scalar(connection.receive()?));
             }
+        }
+        if replies.iter().any(|reply| reply.get_error_code() == Some("MOVED")) {
+            self.addresses.rotate_left(1);
+            return Ok(replies);
         }
         let requests_reconnect =
             |reply: &Reply| matches!(reply, Reply::Error(text) if text.ends_with("; reconnect"));
