@@ -63,7 +63,9 @@ Not tried: a table without its own lock, and computing a pipeline's digests ahea
 
 No digest is computed in a namespace without a blocked key, or for a row that the command has read.
 
-## A wrong guess
+## Wrong guesses
+
+A takeover first replayed all logged copies in order, so the older copy of a scan could replace that of a command, and end its block early. It now merges them as a load does.
 
 The block first counted from the receipt's time. In one simulation seed all clocks were 257 days behind during the `ERASE`, and the block ended when they were corrected.
 It now counts from the entry's time, which exists only once the batch is visible and the clocks agree.

@@ -118,7 +118,7 @@ impl EraseBlocks {
             Some(entry) => steps.add(0, "writes the copy that its scan found", |state| {
                 match self.has_defect(Defect::ScanReplacesCopy) {
                     true => state.logs.command_copy = entry.or(state.logs.command_copy),
-                    false => state.logs.scan_copy = entry,
+                    false => state.logs.scan_copy = entry.filter(|entry| *entry == Entry::Blocked),
                 }
                 (state.scan, state.is_indexed) = (None, true);
             }),
@@ -146,7 +146,8 @@ impl EraseBlocks {
     }
 
     fn take_over(&self, state: &mut State) {
-        state.filter = state.logs.command_copy.filter(|_| !self.has_defect(Defect::NoLogReplay));
+        let logged_copy = state.logs.command_copy.or(state.logs.scan_copy);
+        state.filter = logged_copy.filter(|_| !self.has_defect(Defect::NoLogReplay));
         (state.scan, state.load) = (None, Load::Due);
         if state.is_indexed {
             state.start_load();

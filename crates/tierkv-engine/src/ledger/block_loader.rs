@@ -105,7 +105,11 @@ impl BlockFilterLoad {
             let count = log.records.partition_point(|row| row.get_position() <= last_position);
             for record in &log.records[..count] {
                 if let Some((digest, entry)) = decode_copy(record)? {
-                    self.filter.set_entry(digest, entry);
+                    // A scan's copy can follow the newer one of a command.
+                    match record.get_key().bytes.last() == Some(&(CopyOrigin::Scan as u8)) {
+                        true => self.filter.merge_entry(digest, entry),
+                        false => self.filter.set_entry(digest, entry),
+                    }
                 }
                 yield_if_due(ENTRY_COST_BYTES).await;
             }
@@ -214,6 +218,7 @@ impl Namespace {
                     && let Some(digest) = get_key_digest(record.get_key())
                     && let Some(entry) =
                         LedgerEntry::from_record(record.view()).map_err(ReadError::from)?
+                    && !entry.is_unblocked
                 {
                     let range = self.ledger.get_index_range();
                     copies.push(range.create_copy(digest, entry, CopyOrigin::Scan));
