@@ -16,6 +16,7 @@ After any error, version 7.4.1 resends each command whose result is false in Pyt
 ## Fix
 
 The owner has answered both commands, and then receives the same bytes as from a program that writes the key again. No node can refuse one and accept the other. Version 8.2.1 and the endpoint are unaffected.
+On the shard port, only a lost connection to the entry node still causes it, as on one Valkey.
 
 ## Cost
 

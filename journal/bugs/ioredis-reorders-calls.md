@@ -19,7 +19,8 @@ All 13 traced keys took that path.
 None exists in a server. The first node that sees either command receives `DEL`, then `SET`, often on one connection, exactly as from a program that called them in that order.
 A node cannot remove the crashed one from a slot map that the client already holds.
 
-Await each call, or use `pipeline()`, `multi()`, or the plain client on the endpoint.
+On the shard port, only a lost connection to the entry node still causes it, as on one Valkey.
+Await each call, set `retryDelayOnFailover: 0`, or use `pipeline()`, `multi()`, or the plain client on the endpoint.
 
 ## Cost
 

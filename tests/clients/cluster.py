@@ -60,17 +60,15 @@ class Cluster(LocalCluster):
         self, directory: Path, flags: Sequence[str], node_count: int = CLUSTER_SIZE
     ) -> None:
         super().__init__(TIERKV, directory, node_count)
-        self.shard_ports = [self.reserve_port() for _ in self.ports]
         self.balancer_port = self._advertised_port = self.reserve_port()
         self.node_settings: list[dict[str, Any]] = [
             {
                 "threads": 2,
                 "memory_limit": "1GiB",
                 "disk_cache": "256MiB",
-                "shard_listen": f"{HOST}:{port}",
                 "shard_advertise": f"{HOST}:{self.balancer_port}",
             }
-            for port in self.shard_ports
+            for _ in self.ports
         ]
         self._flags = flags
         self.password: str | None = None

@@ -5,17 +5,13 @@ from collections.abc import Callable, Sequence
 from contextlib import AsyncExitStack
 from typing import Any
 
+from tierkv.command_table import READ_COMMANDS
 from tierkv.errors import DeadlineExceededError
 from tierkv.pipeline_pool import PipelinePool
 from tierkv.requests import Command, check_retry_timeout, get_name, resolve_request_id
 from tierkv.write_queue import WriteQueue
 from tierkv.writer import Writer
 
-_READ_COMMANDS = {
-    *("GET", "MGET", "GETRANGE", "SUBSTR", "STRLEN", "EXISTS", "TYPE", "PREFETCH", "ERASURE"),
-    *("HGET", "HMGET", "HGETALL", "HKEYS", "HVALS", "HEXISTS", "HLEN", "HSTRLEN", "HSCAN"),
-    *("TTL", "PTTL", "EXPIRETIME", "PEXPIRETIME", "HTTL", "HPTTL", "HEXPIRETIME", "HPEXPIRETIME"),
-}
 # The share of a fetch's timeout for which a node waits for cold rows. The rest is for the replies.
 _SERVER_TIMEOUT_SHARE = 0.6
 _MAX_FETCH_TIMEOUT = 60.0
@@ -68,7 +64,7 @@ class AsyncClient:
         self._check_open()
         if not 0 < timeout <= _MAX_FETCH_TIMEOUT:
             raise ValueError(f"timeout must be in (0, {_MAX_FETCH_TIMEOUT}], not {timeout}")
-        if not _READ_COMMANDS.issuperset(map(get_name, commands)):
+        if not READ_COMMANDS.issuperset(map(get_name, commands)):
             raise ValueError("commands must be reads; use write or submit for other commands")
         loop = asyncio.get_running_loop()
         deadline = loop.time() + timeout

@@ -12,6 +12,7 @@ from redis.crc import key_slot
 from redis.exceptions import AuthenticationError, MovedError, RedisClusterException
 from redis.typing import EncodableT, KeyT
 
+from tierkv.command_table import list_keys
 from tierkv.errors import (
     CLIENT_ERRORS,
     IndeterminateError,
@@ -76,7 +77,7 @@ class Client:
     def execute_once(self, *command: EncodableT, request_id: str | None = None) -> Any:
         """Run one write command and return its reply, without redis-py's conversions."""
         arguments = self._encode_command(command)
-        key = arguments[1]
+        key = list_keys(arguments)[0]
         return self._run_once(
             request_id,
             lambda once_id, _: self._send_commands(key, ("ONCE", key, once_id, *arguments)),
@@ -90,7 +91,7 @@ class Client:
         As in Redis, a command that fails does not undo the others; its reply is an exception.
         """
         encoded = [self._encode_command(command) for command in commands]
-        keys = [arguments[1] for arguments in encoded]
+        keys = [list_keys(arguments)[0] for arguments in encoded]
         if len({key_slot(key) for key in keys}) != 1:
             raise ValueError("commands must be one or more commands whose keys share a slot")
 
@@ -109,8 +110,9 @@ class Client:
         repeat the whole batch with its `request_id`, which must be a UUID.
         """
         encoded = [self._encode_command(command) for command in commands]
-        keys = [arguments[1] for arguments in encoded]
-        if len(set(keys)) < len(keys):
+        keys = [list_keys(arguments)[0] for arguments in encoded]
+        all_keys = [key for arguments in encoded for key in set(list_keys(arguments))]
+        if len(set(all_keys)) < len(all_keys):
             raise ValueError("commands repeats a key; use execute_transaction for ordered writes")
         batch_id = resolve_request_id(request_id)
         requests: list[Request] = [

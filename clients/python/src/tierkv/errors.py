@@ -62,7 +62,7 @@ class HandshakeError(exceptions.ResponseError):
 
 
 class AlreadyAppliedError(exceptions.RedisError):
-    """Never raised. Programs for 0.2.0 catch it as success; see `UsedRequestIdError`."""
+    """This write ran earlier. Its reply held stored data, as that of a pop does, and is not kept."""
 
 
 class NotErasedError(exceptions.ResponseError):
@@ -84,8 +84,6 @@ _ACCESS_ERRORS = (
 _NODE_FAULTS = ("Protocol error", "internal error")
 # Prefixes of `ERR` replies that depend on a node's release or settings.
 _NODE_LIMITS = ("unknown command", "a write of", "the direct port")
-# A node of 0.2.0 sends `APPLIED`, also for a request ID that was used for another write.
-_EXPIRED_ID_CODES = ["EXPIREDID", "APPLIED"]
 
 
 def has_error_code(error: BaseException, codes: Sequence[str]) -> bool:
@@ -127,16 +125,23 @@ def is_transient(error: BaseException) -> bool:
     )
 
 
+def _is_expired_id(error: BaseException) -> bool:
+    # The `APPLIED` of 0.2.0 does not say that the request ID was used for the same write.
+    return has_error_code(error, ["EXPIREDID", "APPLIED"]) and "held stored data" not in str(error)
+
+
 def is_unknown(error: BaseException) -> bool:
     """Return whether `error` says that the record of an earlier attempt gave no answer."""
-    return has_error_code(error, ["CORRUPT", *_EXPIRED_ID_CODES]) or str(error).startswith(
-        _NODE_FAULTS
+    return (
+        has_error_code(error, ["CORRUPT"])
+        or _is_expired_id(error)
+        or str(error).startswith(_NODE_FAULTS)
     )
 
 
 def is_write_result(error: BaseException) -> bool:
     """Return whether `error` is the result of a write, so that a repeat with its ID changes nothing."""
-    return isinstance(error, exceptions.ResponseError) and not (
+    return isinstance(error, exceptions.ResponseError | AlreadyAppliedError) and not (
         _is_access_error(error) or is_transient(error) or is_unknown(error)
     )
 
@@ -149,9 +154,11 @@ def get_outcome_error(error: Exception, request_id: str, *, is_repeat: bool) -> 
     outcome: Exception
     is_denied = _is_access_error(error) and not is_transient(error)
     is_denied |= str(error).startswith(_NODE_LIMITS)
-    if has_error_code(error, _EXPIRED_ID_CODES):
+    if _is_expired_id(error):
         has_run = has_error_code(error, ["APPLIED"]) or "already ran" in str(error)
         outcome = (UsedRequestIdError if has_run else ExpiredRequestIdError)(request_id)
+    elif has_error_code(error, ["APPLIED"]):
+        outcome = AlreadyAppliedError(str(error))
     elif has_error_code(error, ["ERASED"]):
         outcome = ErasedError(str(error))
     elif not is_repeat if is_denied else is_write_result(error):

@@ -11,7 +11,9 @@ from dataclasses import dataclass
 from itertools import islice
 from typing import Any
 
+from tierkv.command_table import list_keys
 from tierkv.errors import (
+    AlreadyAppliedError,
     ErasedError,
     ExpiredRequestIdError,
     IndeterminateError,
@@ -29,10 +31,6 @@ _MAX_BATCH_WRITES = 4096
 _MAX_BATCH_BYTES = 4 << 20
 _INCREMENTS = {"INCR", "INCRBY", "DECR", "DECRBY", "HINCRBY"}
 _EXPIRATIONS = {"EXPIRE", "PEXPIRE", "HEXPIRE", "HPEXPIRE"}
-_KEY_RANGES = {
-    **dict.fromkeys(["DEL", "UNLINK", "ERASE"], slice(1, None)),
-    **dict.fromkeys(["MSET", "MSETNX"], slice(1, None, 2)),
-}
 
 
 @dataclass(eq=False, slots=True)
@@ -96,7 +94,9 @@ class WriteQueue:
         self._retry_timeout = retry_timeout
         self._capacity = asyncio.Semaphore(max_pending_writes)
         self._admission_lock = asyncio.Lock()
-        self._skipped_errors = (ErasedError, UsedRequestIdError) if skip_used_ids else ErasedError
+        self._skipped_errors: tuple[type[Exception], ...] = (AlreadyAppliedError, ErasedError)
+        if skip_used_ids:
+            self._skipped_errors += (UsedRequestIdError,)
         self._queue: list[_Write] = []
         # An ordered set of the writes that wait for capacity.
         self._waiting_writes: dict[_Write, None] = {}
@@ -152,12 +152,9 @@ class WriteQueue:
         names = [get_name(command) for command in commands]
         if not names or {"MULTI", "EXEC", "DISCARD", "ONCE"}.intersection(names):
             raise ValueError("commands must be one or more data commands")
-        keys = {
-            bytes(self._pool.encoder.encode(key))
-            for command, name in zip(commands, names, strict=True)
-            for key in command[_KEY_RANGES.get(name, slice(1, 2))]
-        }
-        once = ("ONCE", commands[0][1], request_id)
+        encode_argument = self._pool.encoder.encode
+        keys = [bytes(encode_argument(key)) for command in commands for key in list_keys(command)]
+        once = ("ONCE", keys[0], request_id)
         frames: list[Command] = [(*once, *commands[0])]
         if len(commands) > 1:
             frames = [("MULTI",), once, *commands, ("EXEC",)]
@@ -165,13 +162,13 @@ class WriteQueue:
         commutation_class = _get_commutation_class(commands, names)
         future = asyncio.get_running_loop().create_future()
         return _Write(
-            keys, commutation_class, request_id, request, len(frames), future, is_submitted
+            set(keys), commutation_class, request_id, request, len(frames), future, is_submitted
         )
 
     async def _acquire_capacity(self, write: _Write) -> None:
         self._waiting_writes[write] = None
         try:
-            # The semaphore alone lets a new write pass one that it has woken.
+            # The semaphore of early Python 3.10 releases lets a new task pass a waiting one.
             async with self._admission_lock:
                 await self._capacity.acquire()
         except asyncio.CancelledError:
