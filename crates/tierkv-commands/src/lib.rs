@@ -20,6 +20,7 @@ mod parser;
 mod random;
 mod reply;
 mod scan;
+pub mod scan_cursor;
 mod score;
 mod table;
 mod used_expiry;

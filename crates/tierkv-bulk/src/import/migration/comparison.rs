@@ -7,7 +7,8 @@ use anyhow::{Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use super::run_in_parallel;
-use super::server::{Content, KeyScan, PIPELINE_KEY_COUNT, Row, RowReader, Server};
+use super::server::{Content, KeyScan, Keys, PIPELINE_KEY_COUNT, Row, RowReader, Server};
+use super::target_scan::TargetScan;
 
 /// The error that a copy can add to a TTL.
 const TTL_TOLERANCE_MS: u64 = 1000;
@@ -105,18 +106,12 @@ pub fn compare_servers(
 ) -> Result<Comparison> {
     let progress = ProgressBar::no_length()
         .with_style(ProgressStyle::with_template("{human_pos} keys compared")?);
-    let compare_node = |(node, is_source): (&str, bool)| {
-        let connection =
-            if is_source { source.connect_reusable(node) } else { target.connect_reusable(node) };
-        let mut scan = KeyScan::new(connection?, prefix);
+    // `take_keys` returns `None` at the end of its scan.
+    let compare_scan = |take_keys: &mut dyn FnMut() -> Result<Option<Keys>>| {
         let (mut source_reader, mut target_reader) =
             (RowReader::new(source), RowReader::new(target));
         let mut comparison = Comparison::default();
-        while !scan.is_finished() {
-            let mut keys = scan.take_keys(PIPELINE_KEY_COUNT)?;
-            if !is_source {
-                keys = source_reader.select_absent_keys(&target.select_owned_keys(node, keys))?;
-            }
+        while let Some(keys) = take_keys()? {
             let mut expected_rows = BTreeMap::new();
             source_reader.read_rows(&keys, |key, row| {
                 expected_rows.insert(key.to_vec(), row);
@@ -131,10 +126,31 @@ pub fn compare_servers(
         }
         anyhow::Ok(comparison)
     };
-    let source_nodes = source.list_nodes().into_iter().map(|node| (node, true));
-    let nodes = source_nodes.chain(target.list_nodes().into_iter().map(|node| (node, false)));
+    let compare_source_keys = |node: &str| {
+        let mut scan = KeyScan::new(source.connect_reusable(node)?, prefix);
+        compare_scan(&mut || {
+            (!scan.is_finished()).then(|| scan.take_keys(PIPELINE_KEY_COUNT)).transpose()
+        })
+    };
+    let compare_extra_keys = |mut scan: TargetScan<'_>| {
+        let mut reader = RowReader::new(source);
+        compare_scan(&mut || {
+            (!scan.is_finished())
+                .then(|| reader.select_absent_keys(&scan.take_keys(PIPELINE_KEY_COUNT)?))
+                .transpose()
+        })
+    };
+    let owners = target.create_sender()?.owners;
+    let target_scans = TargetScan::split_slots(&owners, prefix, target.list_nodes().len());
+    let comparisons = std::thread::scope(|scope| {
+        let search = scope.spawn(|| run_in_parallel(target_scans, compare_extra_keys));
+        [
+            run_in_parallel(source.list_nodes(), compare_source_keys),
+            search.join().expect("the search does not panic"),
+        ]
+    });
     let mut total = Comparison::default();
-    for comparison in run_in_parallel(nodes, compare_node) {
+    for comparison in comparisons.into_iter().flatten() {
         comparison?.0.into_iter().for_each(|(verdict, count)| total.add_keys(verdict, count));
     }
     progress.finish_and_clear();

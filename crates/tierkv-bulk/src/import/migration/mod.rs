@@ -9,6 +9,7 @@ mod comparison;
 mod floor;
 mod reusable_connection;
 mod server;
+mod target_scan;
 mod topology;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,13 +27,14 @@ use self::changes::{ChangeFeed, Removals};
 pub use self::comparison::Comparison;
 pub use self::floor::abort_migrations;
 use self::server::{Content, KeyScan, Keys, PIPELINE_KEY_COUNT, Row, RowReader, Server};
+use self::target_scan::TargetScan;
 use self::topology::Topology;
 use super::chunk::{ChunkBuilder, Mirror, WriteMode};
 use super::options::parse_unix_ms;
-use super::sender::{ClusterClock, STALL_TIMEOUT, Sender};
+use super::sender::{ClusterClock, Sender};
 use super::state::ImportId;
 use super::summary::ImportSummary;
-use crate::slot_owners::{Connect, is_transient};
+use crate::slot_owners::Connect;
 use crate::snapshot_file::SnapshotRow;
 
 /// The scanned keys of one round, which waits for one commit.
@@ -286,8 +288,7 @@ impl<'a> Migration<'a> {
         let feeds = Mutex::new(feeds);
         // The cluster's keys in the slots of each source node, and those of them that it lacks.
         let counts = Mutex::new(BTreeMap::<&str, [usize; 2]>::new());
-        let reset_counts = || counts.lock().expect("no thread panics").clear();
-        self.visit_target_keys(reset_counts, |keys, absent_keys| {
+        self.visit_target_keys(|keys, absent_keys| {
             ensure!(
                 keys.is_empty() || self.options.resume,
                 "the cluster already has keys that --prefix selects; pass --resume only if an earlier \
@@ -320,62 +321,22 @@ impl<'a> Migration<'a> {
     }
 
     /// Calls `visit` with each page of the cluster's keys, and those of them that the source lacks.
-    /// Only the combined scan of all nodes is complete, and a cursor belongs to its node. So after a
-    /// transient error of the cluster it calls `reset`, and starts again with the current owners.
-    fn visit_target_keys(
-        &self,
-        reset: impl Fn(),
-        visit: impl Fn(&Keys, &Keys) -> Result<()> + Sync,
-    ) -> Result<()> {
-        let (mut attempt_index, mut max_page_count, mut progress_time) = (0, 0, Instant::now());
-        loop {
-            let page_count = AtomicUsize::new(0);
-            let result =
-                (self.target.rediscover_in_rotation(attempt_index).context(TargetScanFailed))
-                    .and_then(|target| self.scan_target_once(&target, &page_count, &visit));
-            let page_count = page_count.into_inner();
-            if page_count > max_page_count {
-                (max_page_count, progress_time) = (page_count, Instant::now());
-            }
-            if !result.as_ref().is_err_and(is_scan_retryable)
-                || progress_time.elapsed() >= STALL_TIMEOUT
-            {
-                return result;
-            }
-            std::thread::sleep(server::RETRY_DELAY);
-            attempt_index += 1;
-            reset();
-        }
-    }
-
-    fn scan_target_once(
-        &self,
-        target: &Server<'_>,
-        page_count: &AtomicUsize,
-        visit: &(impl Fn(&Keys, &Keys) -> Result<()> + Sync),
-    ) -> Result<()> {
-        let has_failed = AtomicBool::new(false);
-        let visit_node = |node: &str| {
-            let connection = target.connect_reusable(node).context(TargetScanFailed)?;
-            let mut scan = KeyScan::new(connection, &self.options.prefix);
+    fn visit_target_keys(&self, visit: impl Fn(&Keys, &Keys) -> Result<()> + Sync) -> Result<()> {
+        let (owners, has_failed) = (self.target.create_sender()?.owners, AtomicBool::new(false));
+        let visit_scan = |mut scan: TargetScan<'_>| {
             let mut reader = RowReader::new(&self.source);
             while !scan.is_finished() && !has_failed.load(Ordering::SeqCst) {
-                let keys = scan.take_keys(ROUND_KEY_COUNT).context(TargetScanFailed)?;
-                let keys = target.select_owned_keys(node, keys);
+                let keys = scan.take_keys(ROUND_KEY_COUNT)?;
                 visit(&keys, &reader.select_absent_keys(&keys)?)?;
-                page_count.fetch_add(1, Ordering::SeqCst);
             }
             anyhow::Ok(())
         };
-        let results = run_in_parallel(target.list_nodes(), |node| {
-            visit_node(node).inspect_err(|_| has_failed.store(true, Ordering::SeqCst))
+        let scans =
+            TargetScan::split_slots(&owners, &self.options.prefix, self.target.list_nodes().len());
+        let results = run_in_parallel(scans, |scan| {
+            visit_scan(scan).inspect_err(|_| has_failed.store(true, Ordering::SeqCst))
         });
-        // A retry must not discard the permanent error of another thread.
-        results
-            .into_iter()
-            .filter_map(Result::err)
-            .min_by_key(is_scan_retryable)
-            .map_or(Ok(()), Err)
+        results.into_iter().collect()
     }
 
     /// Finds the keys that the source has deleted since an earlier run. Each goes to the thread of
@@ -384,17 +345,14 @@ impl<'a> Migration<'a> {
         if !self.options.resume {
             return Ok(());
         }
-        self.visit_target_keys(
-            || {},
-            |_, absent_keys| {
-                let keys_by_node = self.source.group_by_node(absent_keys);
-                for (node, sender) in senders {
-                    let keys = keys_by_node.get(node).into_iter().flatten().map(|key| key.to_vec());
-                    sender.send(keys.collect()).map_err(|_| StoppedEarly)?;
-                }
-                Ok(())
-            },
-        )
+        self.visit_target_keys(|_, absent_keys| {
+            let keys_by_node = self.source.group_by_node(absent_keys);
+            for (node, sender) in senders {
+                let keys = keys_by_node.get(node).into_iter().flatten().map(|key| key.to_vec());
+                sender.send(keys.collect()).map_err(|_| StoppedEarly)?;
+            }
+            Ok(())
+        })
     }
 
     /// Gives `keys` their state in the source's `node`.
@@ -470,14 +428,6 @@ impl<'a> Migration<'a> {
 #[derive(Debug, thiserror::Error)]
 #[error("it was stopped before all keys were copied")]
 struct StoppedEarly;
-
-#[derive(Debug, thiserror::Error)]
-#[error("cannot scan the cluster")]
-struct TargetScanFailed;
-
-fn is_scan_retryable(error: &anyhow::Error) -> bool {
-    error.is::<TargetScanFailed>() && is_transient(error)
-}
 
 /// Returns a row that removes `key`. Unless it `may_be_delete`, it is an expired one, which adds no
 /// ledger entry.

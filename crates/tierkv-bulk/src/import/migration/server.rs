@@ -60,12 +60,6 @@ impl<'a> Server<'a> {
         self.owners.range(..=get_slot(key)).next_back().expect("slot 0 has an owner").1
     }
 
-    /// A scan of one tierkv node can list the keys of all.
-    pub fn select_owned_keys(&self, node: &str, mut keys: Keys) -> Keys {
-        keys.retain(|key| self.get_owner(key) == node);
-        keys
-    }
-
     pub fn group_by_node<'k>(&self, keys: &'k Keys) -> BTreeMap<&str, Vec<&'k [u8]>> {
         let mut keys_by_node: BTreeMap<&str, Vec<&[u8]>> = BTreeMap::new();
         for key in keys {
@@ -97,13 +91,6 @@ impl<'a> Server<'a> {
         let mut nodes = Vec::from_iter(self.list_nodes()).into_iter().cycle();
         run_with_retries(|| run(nodes.next().expect("slot 0 has an owner")))
     }
-
-    /// Returns the owners that one node reports. An isolated node still reports its former slots,
-    /// so `attempt_index` selects the node in rotation.
-    pub fn rediscover_in_rotation(&self, attempt_index: usize) -> Result<Self> {
-        let nodes = Vec::from_iter(self.list_nodes());
-        Self::discover(nodes[attempt_index % nodes.len()], self.connect)
-    }
 }
 
 /// Repeats `run` after transient errors, for up to [`STALL_TIMEOUT`].
@@ -119,18 +106,29 @@ pub fn run_with_retries<T>(mut run: impl FnMut() -> Result<T>) -> Result<T> {
     }
 }
 
-/// A SCAN of one node. It can repeat keys.
+/// Returns the next cursor, and the keys of the page that start with `prefix`.
+pub fn fetch_scan_page(
+    connection: &mut Connection,
+    cursor: u64,
+    prefix: &str,
+) -> Result<(u64, Vec<Vec<u8>>)> {
+    let pattern = Vec::from_iter(prefix.bytes().flat_map(|byte| [b'\\', byte]).chain([b'*']));
+    Ok(redis::cmd("SCAN")
+        .arg((cursor, "MATCH", pattern, "COUNT", PIPELINE_KEY_COUNT))
+        .query(connection)?)
+}
+
+/// A SCAN of one node of the source. It can repeat keys.
 pub struct KeyScan<'a> {
     connection: ReusableConnection<'a>,
-    pattern: Vec<u8>,
+    prefix: &'a str,
     /// `None` once the scan has finished.
     cursor: Option<u64>,
 }
 
 impl<'a> KeyScan<'a> {
-    pub fn new(connection: ReusableConnection<'a>, prefix: &str) -> Self {
-        let pattern = prefix.bytes().flat_map(|byte| [b'\\', byte]).chain([b'*']).collect();
-        Self { connection, pattern, cursor: Some(0) }
+    pub fn new(connection: ReusableConnection<'a>, prefix: &'a str) -> Self {
+        Self { connection, prefix, cursor: Some(0) }
     }
 
     pub fn is_finished(&self) -> bool {
@@ -142,9 +140,8 @@ impl<'a> KeyScan<'a> {
         let mut keys = Keys::new();
         for _ in 0..count.div_ceil(PIPELINE_KEY_COUNT) {
             let Some(cursor) = self.cursor.filter(|_| keys.len() < count) else { break };
-            let (cursor, page): (u64, Vec<Vec<u8>>) = redis::cmd("SCAN")
-                .arg((cursor, "MATCH", &self.pattern, "COUNT", PIPELINE_KEY_COUNT))
-                .query(self.connection.get_connection()?)?;
+            let (cursor, page) =
+                fetch_scan_page(self.connection.get_connection()?, cursor, self.prefix)?;
             self.cursor = (cursor != 0).then_some(cursor);
             keys.extend(page);
         }

@@ -4,7 +4,6 @@
 //! They run alone on their connection, after the earlier commands and before the later ones.
 
 mod count;
-mod cursor;
 mod flush;
 mod page;
 mod scan;
@@ -16,6 +15,7 @@ use std::time::Duration;
 use tierkv_cluster::{NamespaceGuard, Route};
 use tierkv_commands::Protocol;
 use tierkv_format::NamespaceId;
+use tierkv_format::key::get_position_slot;
 use tokio::time::{Instant, sleep};
 
 pub(super) use self::single_namespace::parse_scan_start;
@@ -49,11 +49,25 @@ impl Session {
     }
 
     pub(super) fn start_scan(&mut self, request: &Request<'_>) -> HandlerResult {
+        if self.has_direct_routing {
+            return self.start_routed_scan(request);
+        }
         self.require_single_node()?;
         let (options, start) = parse_scan_start(request.arguments)?;
         Ok(self.start_behind_barrier(request, |worker, protocol| {
             scan::scan_keys(worker, protocol, Arc::new(options), start)
         }))
+    }
+
+    /// Answers like the endpoint if this node owns the cursor's slot, and else with `MOVED`.
+    fn start_routed_scan(&mut self, request: &Request<'_>) -> HandlerResult {
+        if !self.replies.is_empty() {
+            return Ok(Flow::Blocked);
+        }
+        let (_, start) = parse_scan_start(request.arguments)?;
+        let flow = self.start_namespace_command(request, get_position_slot(start));
+        self.is_behind_barrier = matches!(flow, Flow::Started);
+        Ok(flow)
     }
 
     pub(super) fn start_key_count(&mut self, request: &Request<'_>) -> HandlerResult {

@@ -1,12 +1,12 @@
 //! Reads one page of a namespace as its owner.
 
 use tierkv_cluster::NamespaceGuard;
+use tierkv_commands::scan_cursor::round_position;
 use tierkv_engine::{ReadError, ScanResult};
 use tierkv_format::{Position, Record};
 use tierkv_runtime::{Reservation, TaskClass};
 use tokio::time::timeout;
 
-use super::cursor::round_position;
 use crate::failure::Failure;
 use crate::server::Server;
 use crate::worker::Worker;

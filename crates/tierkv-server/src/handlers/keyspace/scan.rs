@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tierkv_commands::scan_cursor::encode_cursor;
 use tierkv_commands::{Protocol, ReplyWriter, ScanOptions, write_scan_header};
 use tierkv_format::key::get_position_slot;
 use tierkv_format::{Position, Record};
 use tokio::time::Instant;
 
-use super::cursor::encode_cursor;
 use super::page::{PageRequest, read_owned_page};
 use super::{MAX_PAGE_BYTES, MOVE_PENDING_ERROR, find_local_namespace};
 use crate::connection::OperationResult;

@@ -3,13 +3,13 @@
 //! The cursor is only a position, so any node can continue a scan, and no key is listed twice.
 
 use tierkv_cluster::NamespaceGuard;
+use tierkv_commands::scan_cursor::{decode_cursor, encode_cursor};
 use tierkv_commands::{
     Arguments, CommandId, Protocol, ReplyWriter, ScanOptions, write_scan_header,
 };
 use tierkv_format::{Position, Record};
 
 use super::count::{MAX_COUNTED_BYTES, count_namespace_keys};
-use super::cursor::{decode_cursor, encode_cursor};
 use super::page::{PageRequest, read_owned_page};
 use super::scan::{get_page_bytes, render_keys};
 use crate::connection::{Cost, OperationResult, Request};

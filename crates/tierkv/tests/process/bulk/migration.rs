@@ -163,6 +163,17 @@ fn extra_key_is_counted_once_after_a_restart() {
 
 #[test]
 #[ignore = "needs valkey-server on PATH"]
+fn each_key_of_several_nodes_is_scanned_once() {
+    // The three slot ranges of the scan end inside namespaces.
+    let (source, target) = (Valkey::start(&[]), Cluster::start(3, 4, ""));
+    let keys: Vec<_> = (0..3 * KEY_COUNT).map(|index| format!("key:{index}")).collect();
+    write_round(&mut target.create_client(), &keys, 0);
+    let output = create_migrate_command(&source, &target, &["--compare"]).output().unwrap();
+    assert!(output.stdout.ends_with(b"Only in the cluster: 6000\n"), "{output:?}");
+}
+
+#[test]
+#[ignore = "needs valkey-server on PATH"]
 fn resume_finds_all_stale_keys_although_a_node_fails() {
     // Without --accept-removals, a scan precedes the creation of the senders.
     for flags in [&["--resume"][..], &["--resume", "--accept-removals"]] {

@@ -9,18 +9,18 @@ const POSITION_SHIFT: u32 = 15;
 const DROPPED_POSITION_BITS: u32 = Position::BITS - (CURSOR_BITS - POSITION_SHIFT);
 
 /// Returns the first position of the page that `cursor` names.
-pub(super) fn decode_cursor(cursor: u64) -> Option<Position> {
+pub fn decode_cursor(cursor: u64) -> Option<Position> {
     let position = cursor >> POSITION_SHIFT << DROPPED_POSITION_BITS;
     (encode_cursor(position) == cursor).then_some(position)
 }
 
-pub(super) fn encode_cursor(position: Position) -> u64 {
+pub fn encode_cursor(position: Position) -> u64 {
     assert_eq!(round_position(position), position, "the position has no exact cursor");
     position >> DROPPED_POSITION_BITS << POSITION_SHIFT
 }
 
 /// Returns the highest position, up to `position`, at which a page can end.
-pub(super) fn round_position(position: Position) -> Position {
+pub fn round_position(position: Position) -> Position {
     position >> DROPPED_POSITION_BITS << DROPPED_POSITION_BITS
 }
 
