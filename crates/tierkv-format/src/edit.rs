@@ -10,7 +10,7 @@ use crate::collection::{CollectionView, Layout};
 use crate::error::FormatError;
 use crate::hash::{HashEditor, HashEntry, HashView};
 use crate::paged::ValueUpdate;
-use crate::record::{MAX_VALUE_BYTES, Record, RecordHeader, RecordKind, RecordPatch, RecordRef};
+use crate::record::{MAX_VALUE_BYTES, Record, RecordHeader, RecordKind, RecordRef};
 
 const TRUNCATED: FormatError = FormatError::Truncated("edit");
 const FIXED_BYTES: usize = 20;
@@ -145,20 +145,13 @@ pub fn replay_edit<'a>(
         base.copy_value(key, expiry)
     } else {
         let update = apply_changes(base, edits.iter().rev().map(|edit| edit.changes))?;
-        match update {
-            ValueUpdate::Encoded { bytes, .. } => Record::new(key, base.get_kind(), expiry, &bytes),
-            ValueUpdate::Paged(value) => Record::new_paged(key, expiry, value),
-            ValueUpdate::Patch(patch) => {
-                base.copy_value(key, expiry).apply_patch(&RecordPatch::Value(patch))
-            }
-            ValueUpdate::Removed | ValueUpdate::TooLarge => {
-                return Err(FormatError::Malformed("edit with an empty or oversized result"));
-            }
-        }
+        let result = update.into_record(base, expiry);
+        result.ok_or(FormatError::Malformed("edit with an empty or oversized result"))?
     };
     let is_wrong = |edit: &Edit<'_>| {
         edit.value_length as usize != result.view().get_value_length()
             || !base.get_kind().is_value()
+            || base.get_key() != key
     };
     if edits.first().is_some_and(is_wrong) {
         return Err(FormatError::Malformed("edit of another version"));

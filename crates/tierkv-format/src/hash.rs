@@ -127,8 +127,8 @@ impl<'a> HashView<'a> {
     /// Reads one byte of each entry that a search for one of `fields` will compare. In a hash that is
     /// not in the CPU cache, those misses then overlap.
     pub fn load_entries<'f>(&self, fields: impl Iterator<Item = &'f [u8]>) {
-        if self.pages.is_some() {
-            return;
+        if let Some(pages) = self.pages {
+            return pages.load_entries(fields.map(|field| hash_field(field).into()));
         }
         let mut offsets = SmallVec::<[usize; 64]>::new();
         for hash in fields.map(hash_field) {

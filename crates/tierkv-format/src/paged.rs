@@ -10,7 +10,7 @@ use std::sync::Arc;
 pub use self::tree::Entry;
 pub(crate) use self::tree::{Cursor, PageTree};
 use crate::error::FormatError;
-use crate::record::RecordKind;
+use crate::record::{Expiry, Record, RecordKind, RecordPatch, RecordRef};
 use crate::{collection, hash};
 
 /// A value whose order and member index were checked when it was built.
@@ -122,6 +122,19 @@ pub enum ValueUpdate {
 }
 
 impl ValueUpdate {
+    /// Returns the version that follows `base`, unless the value is removed or too large.
+    pub(crate) fn into_record(self, base: RecordRef<'_>, expiry: Expiry) -> Option<Record> {
+        let key = base.get_key();
+        Some(match self {
+            Self::Removed | Self::TooLarge => return None,
+            Self::Encoded { bytes, .. } => Record::new(key, base.get_kind(), expiry, &bytes),
+            Self::Paged(value) => Record::new_paged(key, expiry, value),
+            Self::Patch(patch) => {
+                base.copy_value(key, expiry).apply_patch(&RecordPatch::Value(patch))
+            }
+        })
+    }
+
     /// `value` is the paged copy of an encoded source.
     pub(crate) fn from_pages(mut value: PagedValue, changes: &[u8]) -> Result<Self, FormatError> {
         value.apply_changes(changes)?;

@@ -510,7 +510,7 @@ impl LockedIndex<'_, '_> {
         }
     }
 
-    /// Replaces the published version of `batch` with `row`, its copy without expired data.
+    /// Replaces the published version of `batch` with `row`, its encoded copy without expired data.
     pub fn prune(&mut self, row: OwnedRow, batch: u64) {
         if let Some(entry) = self.table.find(row.get_record().get_key())
             && self.table.get_newest(entry).get_batch() == batch

@@ -1,7 +1,8 @@
 //! Collects the dirty rows as of one exact batch, while writes continue.
 
 use bytes::Bytes;
-use tierkv_format::{Position, Record};
+use tierkv_cache::OwnedRow;
+use tierkv_format::{Position, Record, RecordKind, RecordRef};
 use tierkv_runtime::instrument::record_probe;
 use tierkv_runtime::{MemoryPool, Reservation, yield_if_due};
 
@@ -19,6 +20,8 @@ pub(crate) struct FlushRows {
     record_count: usize,
     /// The positions of the records that hold no value.
     valueless_positions: Vec<Position>,
+    /// The batch and the encoded record of each paged hash.
+    paged_hashes: Vec<(u64, Bytes)>,
     reservation: Reservation,
 }
 
@@ -58,7 +61,8 @@ impl RowState {
     ) -> Result<FlushRows, ReadError> {
         let mut merged = self.dirty.lock().merge_positions(0, cut);
         let (mut parts, mut buffer) = (Vec::new(), bytes::BytesMut::new());
-        let (mut record_count, mut valueless_positions) = (0, Vec::new());
+        let (mut record_count, mut valueless_positions, mut paged_hashes) =
+            (0, Vec::new(), Vec::new());
         let (mut positions, mut reservation) = (Vec::new(), pool.force_reserve(0));
         loop {
             positions.clear();
@@ -98,6 +102,9 @@ impl RowState {
                 row.view().get_record().append_encoded(&mut bytes);
                 reservation.force_grow(bytes.len());
                 parts[part_index] = bytes.into();
+                if row.view().get_record().get_kind() == RecordKind::Hash {
+                    paged_hashes.push((row.view().get_batch(), parts[part_index].clone()));
+                }
                 yield_if_due(parts[part_index].len()).await;
             }
             if positions.len() < ROWS_PER_LOCK {
@@ -110,11 +117,28 @@ impl RowState {
         self.index.update(|index| index.hold_batch(None));
         // A closed index has lost rows.
         self.get_base()?;
-        Ok(FlushRows { parts, record_count, valueless_positions, reservation })
+        Ok(FlushRows { parts, record_count, valueless_positions, paged_hashes, reservation })
+    }
+
+    /// Replaces the paged version of `batch` with its encoded `record`, which is read faster, unless
+    /// the key has changed since.
+    fn replace_paged_row(&self, record: RecordRef<'_>, batch: u64) {
+        let row = OwnedRow::from_record(record);
+        self.index.update(|index| {
+            // A row that was loaded after an ingest can have the same batch, but is not paged.
+            let newest = index.get_newest(record.get_key()).0.into_row();
+            if newest.is_some_and(|row| row.get_record().get_paged_value().is_some()) {
+                index.prune(row, batch);
+            }
+        });
     }
 
     /// Frees `rows`, whose flush is published, and evicts what the cache should not or cannot keep.
     pub async fn release_flush_rows(&self, mut rows: FlushRows) {
+        for (batch, bytes) in rows.paged_hashes {
+            self.replace_paged_row(RecordRef::from_encoded(&bytes), batch);
+            yield_if_due(bytes.len()).await;
+        }
         while !rows.parts.is_empty() {
             rows.parts.truncate(rows.parts.len().saturating_sub(ROWS_PER_LOCK));
             yield_if_due(ROWS_PER_LOCK * ROW_COST_BYTES).await;

@@ -6,7 +6,7 @@ use proptest::sample::Index;
 use super::*;
 use crate::edit::{Edit, Editor, replay_edit, resolve_edit};
 use crate::paged::ValueUpdate;
-use crate::record::{MAX_VALUE_BYTES, RecordPatch};
+use crate::record::MAX_VALUE_BYTES;
 use crate::{Expiry, Key, Record};
 
 const KEY: Key<'static> = Key { position: 2, bytes: b"key" };
@@ -44,12 +44,10 @@ fn list_entries(model: &Model) -> Vec<Entry<'_>> {
 }
 
 fn apply_update(kind: RecordKind, old: Option<&Record>, update: ValueUpdate) -> Option<Record> {
-    match update {
-        ValueUpdate::Removed | ValueUpdate::TooLarge => None,
-        ValueUpdate::Encoded { bytes, .. } => Some(Record::new(KEY, kind, Expiry::NEVER, &bytes)),
-        ValueUpdate::Paged(value) => Some(Record::new_paged(KEY, Expiry::NEVER, value)),
-        ValueUpdate::Patch(patch) => Some(old?.clone().apply_patch(&RecordPatch::Value(patch))),
-    }
+    update.into_record(
+        old.unwrap_or(&Record::new(KEY, kind, Expiry::NEVER, &[])).view(),
+        Expiry::NEVER,
+    )
 }
 
 fn encode_record(kind: RecordKind, entries: Vec<Entry<'_>>) -> Option<Record> {

@@ -77,3 +77,53 @@ pub(crate) fn apply_changes(pages: &mut PageTree, mut changes: &[u8]) -> Result<
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::hash::{HashEditor, HashEntry};
+    use crate::{Expiry, Key, Record};
+
+    const KEY: Key<'static> = Key { position: 2, bytes: b"key" };
+
+    proptest! {
+        /// The hashes are near the limit of the compact layout, and some entries need a page of their own.
+        #[test]
+        fn paged_hash_equals_the_one_that_is_encoded_each_time(
+            commands in prop::collection::vec(prop::collection::vec(
+                (490..540usize, prop::option::weighted(0.55, prop_oneof![9 => 0..80usize, 1 => 3000..9000usize])), 1..5), 1..30),
+            cursor: u32,
+        ) {
+            let (fields, value) = (Vec::from_iter((0..540u16).map(u16::to_le_bytes)), [7; 9000]);
+            let first_command = Vec::from_iter((0..516).map(|index| (index, Some(40))));
+            let mut records = [None::<Record>, None];
+            for updates in [first_command].into_iter().chain(commands) {
+                let [mut paged_editor, editor] = records.each_ref().map(|record| {
+                    let view = record.as_ref().map(|record| HashView::from_record(record.view()).unwrap());
+                    let mut editor = HashEditor::new(view.unwrap_or_default(), 0);
+                    for (index, length) in &updates {
+                        let field = &fields[*index];
+                        let entry = length.map(|length| HashEntry { field, value: &value[..length], expiry_ms: None });
+                        editor.update_field(field, |_| entry).unwrap();
+                    }
+                    editor
+                });
+                let expected = Record::new(KEY, RecordKind::Hash, Expiry::NEVER, &editor.finish().unwrap().unwrap().bytes);
+                let base = records[0].as_ref().unwrap_or(&expected).view();
+                let actual = paged_editor.create_update().unwrap().into_record(base, Expiry::NEVER).unwrap();
+                drop(paged_editor);
+                prop_assert!(actual.clone().into_encoded() == expected);
+                let [actual_reads, expected_reads] = [&actual, &expected].map(|record| {
+                    let view = HashView::from_record(record.view()).unwrap();
+                    view.load_entries(fields[500..].iter().map(|field| &field[..]));
+                    let (page, next_cursor) = view.scan(cursor.into(), 40);
+                    (Vec::from_iter(page), next_cursor, view.get_entry(&fields[updates[0].0]))
+                });
+                prop_assert!(actual_reads == expected_reads);
+                records = [Some(actual), Some(expected)];
+            }
+        }
+    }
+}

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use smallvec::SmallVec;
 // It has no weak references, so `make_mut` needs no locked instruction.
 use triomphe::Arc;
 
@@ -102,16 +103,21 @@ impl Node {
         self.ends[..self.slot_count - 1].iter().filter(|end| **end <= index as u32).count()
     }
 
-    /// Returns the number of slots whose first entry precedes the target of [`PageTree::seek`].
     #[inline]
-    fn count_preceding_slots(&self, key: u64, is_before: &impl Fn(&[u8]) -> bool) -> usize {
-        let keys = &self.keys[..self.slot_count];
-        // Unlike those of a binary search, these loads miss the CPU cache in parallel.
+    fn count_lower_keys(&self, key: u64) -> usize {
+        // Unlike those of a binary search, these loads do not depend on each other.
         let count_lower = |first_slot: usize, step: usize, count: usize| -> usize {
             (0..count).map(|index| usize::from(self.keys[first_slot + index * step] < key)).sum()
         };
         let group_start = 4 * count_lower(3, 4, MAX_SLOT_COUNT / 4 - 1);
-        let mut low = group_start + count_lower(group_start, 1, 4);
+        group_start + count_lower(group_start, 1, 4)
+    }
+
+    /// Returns the number of slots whose first entry precedes the target of [`PageTree::seek`].
+    #[inline]
+    fn count_preceding_slots(&self, key: u64, is_before: &impl Fn(&[u8]) -> bool) -> usize {
+        let keys = &self.keys[..self.slot_count];
+        let mut low = self.count_lower_keys(key);
         let mut high = low + keys[low..].iter().take_while(|other| **other == key).count();
         while low < high {
             let middle = low.midpoint(high);
@@ -426,6 +432,27 @@ impl PageTree {
             leaf_start += node.get_start(slot);
             node = &node.children[slot];
         }
+    }
+
+    /// Reads the paths to `keys` level by level, so that their misses of the CPU cache overlap.
+    pub fn load_entries(&self, keys: impl Iterator<Item = u64>) {
+        let Some(root) = self.root.as_deref() else { return };
+        let mut paths = SmallVec::<[_; 16]>::from_iter(keys.map(|key| (key, root, 0)));
+        let mut sum = 0;
+        while paths.first().is_some_and(|(_, node, _)| !node.is_leaf()) {
+            for (key, node, _) in &mut paths {
+                *node = &node.children[node.count_lower_keys(*key).saturating_sub(1)];
+            }
+        }
+        for (_, leaf, _) in &paths {
+            sum ^= leaf.slot_count as u64 ^ u64::from(leaf.ends[8] ^ leaf.ends[24]);
+            sum ^= leaf.keys[7] ^ leaf.keys[15] ^ leaf.keys[23] ^ leaf.keys[31];
+        }
+        for (key, leaf, offset) in &mut paths {
+            *offset = leaf.get_start(leaf.count_lower_keys(*key));
+        }
+        let bytes = paths.iter().filter_map(|(_, leaf, offset)| leaf.bytes.get(*offset));
+        std::hint::black_box(bytes.fold(sum, |sum, byte| sum ^ u64::from(*byte)));
     }
 
     #[inline]

@@ -14,6 +14,7 @@ use tierkv_format::ledger::Deletion;
 use tierkv_format::{Feature, FeatureSet, KeyHasher};
 use tierkv_runtime::instrument::{plant_bug, take_probe_counts};
 use tierkv_server::{Port, ServerConfig};
+use tierkv_store::Latency;
 use tierkv_testkit::exact_reply::ExactReply;
 use tokio::time::{Instant, sleep};
 
@@ -180,6 +181,35 @@ async fn list_of_tiny_elements_is_logged_at_every_length() {
         assert_eq!(
             CollectionView::from_record(records[0].view()).unwrap().get_member_count(),
             length
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn flush_encodes_a_paged_hash_again_unless_it_has_changed_since() {
+    let [node] = create_deployment().start_nodes().await;
+    let mut client = node.connect_to_port(Port::Proxy);
+    let key = KeyHasher::new(node.engine.get_cluster_record().hash_seed).hash_key(b"k");
+    client.call(&repeat_operands("HSET k", "field-# #", 0..5000)).await;
+    for (later_command, expected, is_paged) in
+        [("HINCRBY k n 1", "$2", true), ("PING", "$3", false)]
+    {
+        client.call("HINCRBY k n 1").await;
+        node.backend.set_latency(Latency::Fixed(Duration::from_millis(300)));
+        let run_later_command = async {
+            sleep(Duration::from_millis(500)).await;
+            client.call(later_command).await
+        };
+        tokio::join!(flush_memtable(&node), run_later_command);
+        sleep(Duration::from_secs(2)).await;
+        let snapshot = node.cluster.list_owned_namespaces()[0].read(&[key]).wait().await.unwrap();
+        assert_eq!(
+            snapshot.records[0].as_ref().unwrap().view().get_paged_value().is_some(),
+            is_paged
+        );
+        assert_eq!(
+            client.call("HMGET k n field-7 absent").await,
+            format!("*[{expected} $7 $null]")
         );
     }
 }

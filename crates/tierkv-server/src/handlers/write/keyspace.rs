@@ -33,9 +33,9 @@ impl<'a, 't> TransactionKeyspace<'a, 't> {
 
     #[inline]
     fn measure_row(&mut self, record: &Record) {
-        let other_bytes = if record.get_kind().is_collection() { self.max_row_bytes } else { 0 };
-        self.max_row_bytes = self.max_row_bytes.max(other_bytes + record.view().get_value_length());
         self.has_read_collection = record.get_kind().is_collection();
+        let other_bytes = if self.has_read_collection { self.max_row_bytes } else { 0 };
+        self.max_row_bytes = self.max_row_bytes.max(other_bytes + record.view().get_value_length());
     }
 
     #[inline]
