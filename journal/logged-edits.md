@@ -31,4 +31,4 @@ an 8-core VM. The first two rows ran beside two small clusters. Most runs are sh
 | One hash, values of 8-17 bytes | 4.2, 5.0, 5.3 | 1.7, 1.9, 2.1 |
 | 100 hashes, values of 8-17 bytes | 4.5, 6.4, 16.8 (just after their load) | 1.8, 2.0, 2.4 |
 
-The first edit of a row in each batch still copies the row, so a wide hash with one edit for each commit costs far more than this.
+The first edit of a row in each batch copied the row, so a wide hash with one edit for each commit cost far more than this. [Shared pages](collections.md#hashes) removed that copy.
