@@ -25,6 +25,8 @@ undeclared, and every node remembers recent losses for them (W11).
 
 - A declared connection cannot add keys with a second `WATCH`: a reconnect between the two would lose only the first, which no node could see.
   The prototype dropped the first watch with that refusal. Then a retry of the second `WATCH` lets a transaction commit without the first, so the watch now stays.
+  The first version accepted a second `WATCH` that repeated all earlier keys. An independent model tester restored a deleted key through it.
+- That tester also showed that ioredis resends a committed `EXEC` after a lost reply, so `NOWATCH` cannot mean that the transaction never ran. With a request ID, the record now answers first.
 - The `EXEC` behind a refused `WATCH` is refused too. Otherwise the refusal itself would make a program that ignores it lose updates.
 - W11 refuses each connection once. Refusing only the first transaction in the cluster could hit the wrong client, and refusing all would block a hot key for a minute.
 - Losses travel as datagrams. Peer links would have needed a TLS connection between each pair of nodes.

@@ -22,6 +22,8 @@ A node answers a pipeline whose client still sends, instead of closing its conne
   An earlier fix closed it at that time, which cut a pipeline that paused. Its first version had no limit, so a multiplexed client got no reply (g-server-1).
 - Once the buffers are full and the client reads nothing, every further command gets the same `OOM`, and only their count is stored. Counting equal errors had been rejected, because it
   would only raise the size. Refusing the reads too makes all further replies equal, so the memory is constant.
+- A connection above its share may have replies of a quarter of its input buffer, up to 512 KiB. With 16 KiB, a pipeline advanced by one 30 kB reply per commit, and in three of four runs
+  with 4 MiB of buffers the client's send timed out first. Freeing the empty reply buffers instead still failed one of four runs.
 
 A node still closes a client that neither sends nor reads for 30 s, or for 1 s while it holds scarce buffers, and one that sends for 30 s more after the first `OOM`.
 [redis-py then resends](clients-resend-writes.md). One Valkey with `maxmemory-clients` gives the same doubled increment, as the Python test shows.

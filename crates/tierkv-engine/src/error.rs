@@ -55,6 +55,8 @@ pub enum WriteError {
     Indeterminate,
     #[error("a request with this ID already ran, and its arguments and reply are no longer kept")]
     UsedId,
+    #[error("the transaction has lost its watch, and its request ID has no record")]
+    MissingWatch,
     #[error("this request ID is older than request_id_retention")]
     ExpiredId,
     #[error("the key was erased, and cannot be written until erase_block has passed")]

@@ -140,7 +140,7 @@ impl Failure {
                     "the write failed in some of its slots, and may apply in others"
                 }
                 Self::NoWatch(reason) => {
-                    return write!(formatter, "{reason}; start the transaction again");
+                    return write!(formatter, "{reason}; this EXEC did not run, but if it was resent after a reconnect, its first copy may have");
                 }
                 Self::UsedId => {
                     "a request with this ID already ran, and its arguments and reply are no longer kept"

@@ -226,6 +226,7 @@ impl Worker {
             WriteError::Indeterminate => {
                 Failure::Indeterminate("ownership was lost during the commit")
             }
+            WriteError::MissingWatch => Failure::NoWatch("the transaction may have lost its WATCH"),
             WriteError::UsedId => Failure::UsedId,
             WriteError::ExpiredId => Failure::ExpiredId,
             WriteError::Source(error) if error != tierkv_engine::SourceError::FutureTime => {

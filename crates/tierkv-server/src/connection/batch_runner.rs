@@ -213,13 +213,15 @@ impl BatchRunner {
         ticket: RoundTicket,
         Budget { limits, unsent_bytes }: Budget,
     ) -> Stall {
+        // Only running its commands frees a large input buffer, and each commit can release this many replies.
+        let reply_bytes = limits.reply_bytes.max((reader.get_size_bytes() / 4).min(512 << 10));
         let ((input, arrivals), start_time) = (reader.get_requests(), self.batch_start_time);
         input.restart_prefetch();
         let server = &self.worker.server;
         let cache_guard = server.engine.get_row_cache().pin();
         let routes = self.worker.routes.get_route_snapshot();
         let prefetcher = CpuPrefetcher { server, cache_guard: &cache_guard, routes };
-        let max_reply_bytes = (limits.reply_bytes.saturating_sub(unsent_bytes))
+        let max_reply_bytes = (reply_bytes.saturating_sub(unsent_bytes))
             .min(session.replies.get_reply_bytes() + REPLY_BYTES_PER_STEP);
         let backlog = self.backlog;
         let create_batch =

@@ -100,6 +100,11 @@ impl Session {
                     Some(stored) if stored.command_count == command.watch_count => {
                         self.watched_keys.watches = stored.watches.clone();
                     }
+                    None if command.watch_count == 0 => {
+                        self.transaction
+                            .iter_mut()
+                            .for_each(|open| open.script.is_lookup_only = true);
+                    }
                     _ if is_bug_planted("lost_forwarded_watch_passes") => {}
                     _ => {
                         record_probe("server.forwarded_watch_lost");

@@ -91,8 +91,7 @@ impl Session {
         let (is_declared, guard) = (self.is_watch_required(), &mut self.watch_guard);
         let error = if is_declared {
             // The attempt after a refusal passes, so that a forgotten UNWATCH does not block for good.
-            (!guard.is_watch_refused && !guard.positions.is_subset(&positions))
-                .then_some(SECOND_WATCH_ERROR)
+            (!guard.is_watch_refused && !guard.positions.is_empty()).then_some(SECOND_WATCH_ERROR)
         } else {
             matches!(guard.library, Library::Glide | Library::IoRedis).then_some(UNDECLARED_ERROR)
         };

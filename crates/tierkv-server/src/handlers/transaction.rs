@@ -138,6 +138,8 @@ impl Session {
             };
         let mut transaction = self.transaction.take().expect("a transaction is open");
         let missing_watch = self.find_missing_watch(&transaction.script);
+        // A library may have resent a transaction that has committed. Its request record then answers.
+        transaction.script.is_lookup_only |= missing_watch.is_some();
         for watch in self.take_watches() {
             transaction.add_slot(watch.get_slot());
             transaction.script.watches.push(watch);
@@ -146,7 +148,7 @@ impl Session {
             return Err(Refusal::Fixed(
                 "EXECABORT Transaction discarded because of previous errors.",
             ));
-        } else if let Some(reason) = missing_watch {
+        } else if let Some(reason) = missing_watch.filter(|_| transaction.script.once.is_none()) {
             self.replies.push_failure(CommandLabel::new(request, None), Failure::NoWatch(reason));
             return Ok(Flow::Started);
         } else if self.proxy.is_some()

@@ -75,13 +75,17 @@ async fn require_watch_declares_every_connection_of_its_user() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn refused_transaction_does_not_use_its_request_id() {
-    let [node] = Deployment::default().start_nodes().await;
-    let mut client = connect_with(&node, Port::Proxy, &[DECLARE]).await;
-    let commands = ["WATCH key", "MULTI", "ONCE key id", "INCR key", "EXEC"];
-    assert!(client.run_pipeline(&commands[1..]).await[3].starts_with("-NOWATCH"));
-    for _ in 0..2 {
+async fn transaction_without_its_watch_gets_only_a_recorded_reply() {
+    let [owner, entry] = Deployment::default().start_nodes().await;
+    for (node, port) in [(&owner, Port::Cluster), (&entry, Port::Proxy)] {
+        let key = format!("{}{port:?}", owner.find_owned_key());
+        let commands = ["WATCH _", "MULTI", "ONCE _ _", "INCR _", "EXEC"];
+        let commands = commands.map(|command| command.replace('_', &key));
+        let mut client = connect_with(node, port, &[DECLARE]).await;
+        assert!(client.run_pipeline(&commands[1..]).await[3].starts_with("-NOWATCH"));
         assert_eq!(client.run_pipeline(&commands).await[4], "*[:1]");
+        assert_eq!(client.run_pipeline(&commands[1..]).await[3], "*[:1]");
+        assert_eq!(client.call(&format!("GET {key}")).await, "$1");
     }
 }
 
@@ -107,7 +111,8 @@ async fn declared_connection_names_all_keys_in_one_watch() {
         let mut client = connect_with(&node, port, &[DECLARE, "WATCH {t}a"]).await;
         client.check_pipeline(&[("WATCH {t}b", "-ERR a reconnect")]).await;
         check_transaction(&mut client, "{t}b", "-NOWATCH").await;
-        client.check_pipeline(&[("WATCH {t}a", "+OK"), ("WATCH {t}a {t}b", "+OK")]).await;
+        client.check_pipeline(&[("WATCH {t}a", "+OK"), ("WATCH {t}a {t}b", "-ERR")]).await;
+        client.check_pipeline(&[("UNWATCH", "+OK"), ("WATCH {t}a {t}b", "+OK")]).await;
         check_transaction(&mut client, "{t}b", COMMITTED).await;
         // The refusal does not end the first watch.
         let steps = [("WATCH {t}a", "+OK"), ("WATCH {t}b", "-ERR"), ("WATCH {t}b", "+OK")];

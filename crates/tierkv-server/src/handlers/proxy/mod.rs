@@ -222,7 +222,10 @@ impl Session {
             (false, Some(slot)) => (encode_transaction(slot, script), Merge::First),
             (false, None) => return Ok(None),
         };
-        let watch = watch.map(|watch| (watch.remote, watch.command_count));
+        let watch = match script.is_lookup_only {
+            true => Some((RemoteWatch::new(self.worker.server.env.next_u64()), 0)),
+            false => watch.map(|watch| (watch.remote, watch.command_count)),
+        };
         let (kind, is_write) = (script.get_write_kind(), !script.is_read_only());
         let positions = (script.get_positions().iter())
             .filter_map(|(position, is_written)| is_written.then_some(*position));
