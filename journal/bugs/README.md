@@ -4,62 +4,38 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 
 | State | ID | Bug |
 |---|---|---|
-| open | g-tools-4 | [A delete without a stored request ID blocks the replay of `AsyncClient`](delete-without-id-blocks-replay.md) |
 | open | K18 | [A node that lacks CPU time fails pipelined writes instead of slowing them](writes-fail-without-cpu-time.md) |
 | open | K19 | [A failover takes over 2 s with 480 namespaces on three nodes and a link of 1 Gbit/s](slow-failover-with-many-namespaces.md) |
 | open | K20 | [A rolling restart and growth fail a few writes](planned-moves-fail-writes.md) |
 | open | K21 | [A cluster of 1,000 nodes never became stable](thousand-nodes-are-unstable.md) |
-| open | p-serving-4 | [After a crash, an ioredis pipeline that repeats a write can restore its deleted key](equal-ioredis-write-undoes-delete.md) |
-| open | q-clients-2, q-clients-3 | [A large batch of redirected writes fails in part](large-redirected-batch-fails.md) |
-| open | q-clients-4 | [While a crashed node is not forgotten, a rolling restart fails ioredis writes of a shared key](old-crash-refuses-ioredis-writes.md) |
+| open | K7b | [In an outage, cached reads end if an owner and its witnesses are all paused for 3 s](pause-in-outage-ends-cached-reads.md) |
 | open | q-core-3 | [With exhausted client buffers, the endpoint refuses the `EXPIRE` of an applied write](read-window-separates-expiry.md) |
 | open | q-tools-3 | [A CSV file with a permutation of its header as a row could not be imported](import-refuses-permutation-of-header.md) |
 | open | q-tools-6 | [Nodes of `6855737` that stop in an outage, and return upgraded, make erasure wait for an operator](upgrade-after-outage-delays-erasure.md) |
 | open | simulation-1599 | [Lost segments in dozens of runs stop the writes of their namespace](many-damaged-runs-stop-writes.md) |
-| open | t-clients-4 | [A read of a shared redis-py client can miss the delete before it in its pipeline](shared-redis-py-reads-before-its-write.md) |
-| open | test-clients-5 | [With `scaleReads: "slave"`, an ioredis pipeline that starts with a read gets `UNAVAILABLE` for its writes](ioredis-pipeline-on-replica-port.md) |
-| open | test-cluster-5 | [During an upgrade, a pause of only the witnesses ends an old owner's cached reads for the rest of an outage](old-owner-with-paused-witnesses.md) |
 | open | test-core-8 | [An outage during the commit of a bulk import ends the reads of rows that only RAM cached](outage-during-ingest-commit.md) |
-| open | test-endpoint-3 | [In a graceful restart, a redirected redis-py write gets `UNAVAILABLE` if another client has just written its key](order-check-refuses-independent-writes.md) |
 | open | tiers-5 | [On a cold node, one lost small segment makes most of its namespace `CORRUPT`](lost-segment-hides-older-keys.md) |
 | open | x-clients-2 | [A rolling restart fails concurrent calls of a node-redis cluster client](node-redis-reload-fails-commands.md) |
-| open | x-clients-5, x-clients-7 | [A split redis-py pipeline that is slow to send can undo its `DEL`](slow-split-pipeline-outlasts-order-check.md) |
 | open | x-core-5b | [On the endpoint, the read of a silent owner can fail after 2.9 s beside large replies](late-read-error-beside-large-replies.md) |
-| open | y-clients-3 | [A GLIDE write gets `UNAVAILABLE` if its namespace returns to a node within 5 s](glide-write-fails-after-two-moves.md) |
-| open | z-tools-2b | [After a restore without `nodes/`, forgetting a damaged registration can make `ERASURE` say `complete`](forget-of-damaged-registration-ends-wait.md) |
-| partly fixed | clients-3, test-python-1, test-python-2, test-python-5, test-python-6 | [One task's flush took the failure of another task's write](flush-takes-other-error.md) |
 | partly fixed | cluster-7 | [Nodes that were cut off took namespaces from healthy ones](cut-off-nodes-take-namespaces.md) |
-| partly fixed | K10, test-damage-1, test-damage-2, t-clients-13 | [After a crash, GLIDE and ioredis send a transaction without its `WATCH`](clients-lose-watch-after-crash.md) |
 | partly fixed | K11 | [Real damage keeps the damage from wrong 404s from being withdrawn](real-damage-blocks-withdrawal.md) |
 | partly fixed | K14 | [Writes kept failing on an HTTP store that accepts connections slowly](slow-accepts-stop-writes.md) |
 | partly fixed | K15 | [A cold start under request caps has late reads and stalled takeovers](cold-start-under-request-caps.md) |
 | partly fixed | K16 | [`APPEND` and `SETRANGE` of cold large rows passed `memory_limit` and the queue limit](cold-large-rows-exceed-memory-limit.md) |
 | partly fixed | K2, f-server-1, f-server-2, f-server-3, f-server-4 | [An abandoned write can restore a deleted key or replace a later write if its close is hidden](abandoned-write-with-hidden-close.md) |
 | partly fixed | K26 | [Password guesses were not limited across connections, and the default ledger key is in the bucket](unlimited-guesses-of-passwords-and-deleted-keys.md) |
-| partly fixed | K7 | [A paused or cut-off node served deleted values after `node forget` or `repair --apply`](forgotten-node-serves-stale-reads.md) |
-| partly fixed | K9 | [A manifest that is lost with its log, or an old one put back over a claim, undoes writes](restored-manifest-undoes-writes.md) |
-| partly fixed | o-serving-3 | [After a move, the asyncio client of GLIDE reverses concurrent calls](glide-reverses-concurrent-calls.md) |
-| partly fixed | o-serving-4 | [When a crashed node returns, a GLIDE pipeline can undo its `DEL` without an error](glide-pipeline-reorders-after-quick-restart.md) |
 | partly fixed | operator-8, tiers-2 | [A restore test with a node's usual cache directory later blocked the live cluster](rollback-guard-shared-with-copy.md) |
-| partly fixed | p-serving-1 | [After a crash, a GLIDE pipeline that repeats a write restored its deleted key](equal-glide-write-passes-as-resend.md) |
 | partly fixed | q-core-2 | [With exhausted client buffers, the endpoint fails pipelines that read and then write a slot](read-window-fails-writes.md) |
 | partly fixed | slow-prefix | [Slow log uploads of some namespaces fail writes to the node's other namespaces](slow-namespace-delays-stream.md) |
-| partly fixed | t-clients-11, g-server-1 | [In an outage, a node closed a connection inside a long pipeline, and redis-py doubled its increments](expired-write-closes-inside-pipeline.md) |
 | partly fixed | t-clients-5, g-server-2, g-server-3 | [The health check of redis-py lost its `WATCH`](health-check-loses-watch.md) |
 | partly fixed | test-cluster-4 | [A restart with wiped disks on the same machines needed an operator](proof-of-exit-is-lost.md) |
 | partly fixed | test-scan-4 | [redis-py 7 lost its `WATCH` in a graceful stop if the application repeated a refused read](repeated-read-loses-watch.md) |
-| partly fixed | test-tools-3, test-core-4 | [`ERASURE` said `complete` while a later value of the key was stored](erasure-complete-with-later-value.md) |
-| partly fixed | test-upgrade-3 | [During an upgrade from 0.1.0, one crash with a lost disk blocks the next failover, although `status` reports convergence](replaced-witness-blocks-failover-in-upgrade.md) |
-| partly fixed | x-clients-1 | [A split redis-py pipeline that repeats a write restored its deleted key](equal-direct-write-passes-as-resend.md) |
 | partly fixed | y-core-4 | [Forwarded reads of large rows can take their owner beyond `memory_limit`](forwarded-loads-exceed-memory-limit.md) |
-| partly fixed | z-tools-1 | [Without a clean cutover, the migration floor covered only the first hidden delete](migration-floor-misses-later-deletes.md) |
 | no fix exists | commit-7 | [On MinIO, a death during a manifest upload delays failover by 30 s](minio-locks-manifest-during-upload.md) |
 | no fix exists | ioredis-order-1 | [After a crash, the cluster client of ioredis reorders concurrent calls](ioredis-reorders-calls.md) |
 | no fix exists | K10 | [A stock client resends a write whose reply was lost, and it applies twice](clients-resend-writes.md) |
 | no fix exists | K10 | [The cluster client of node-redis sends a `DEL` after a later concurrent `GET`](node-redis-reorders-calls.md) |
 | no fix exists | t-clients-9 | [The asyncio cluster client of redis-py 7 repeats answered writes](asyncio-cluster-repeats-writes.md) |
-| no fix exists | tools-1 | [A request ID that is reused after its reply is erased gets `APPLIED`](reused-request-id-after-erasure.md) |
-| no fix exists | v-clients-2 | [In a failover, a resent `SET` of a shared redis-py client can undo its `DEL`](shared-redis-py-splits-pipeline-in-failover.md) |
 | fixed | bulk-1 | [After `FLUSHALL` and a bulk import, rows read as nil, writes destroyed them, and deletes did not stick](ingested-rows-vanish-after-flushall.md) |
 | fixed | bulk-10 | [A delete that `migrate` followed did not stick](migrated-deletes-return.md) |
 | fixed | bulk-11 | [The 0.1.0 importer accepted a new export, and restored erased keys](old-importer-accepts-new-export.md) |
@@ -86,6 +62,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | clients-12, server-7 | [A healthy node refused pipelined writes that each need a commit](short-serial-pipeline-expires.md) |
 | fixed | clients-13, test-python-10 | [After a join, execute_batch passed its 30 s limit](batch-resent-serially.md) |
 | fixed | clients-2 | [After a Python transaction with HINCRBYFLOAT, calls got other commands' replies](float-transaction-replies.md) |
+| fixed | clients-3, test-python-1, test-python-2, test-python-5, test-python-6 | [One task's flush took the failure of another task's write](flush-takes-other-error.md) |
 | fixed | clients-4 | [The replay after a failed flush restored an erased key](replay-after-user-reload.md) |
 | fixed | clients-6 | [A graceful stop of the entry node interrupted pipelines, and redis-py doubled increments](drain-interrupts-pipeline.md) |
 | fixed | clients-8 | [Client on redis-py 8 and the GLIDE example stopped retrying, and lost the request ID](unreachable-cluster-ends-retries.md) |
@@ -132,6 +109,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | f-tools-5 | [An export below one namespace's floor batch was refused after other namespaces had its rows](import-refused-after-first-commits.md) |
 | fixed | g-server-4 | [A slow reader was closed as stalled, and a long pipeline was not held again](slow-reader-closed-as-stalled.md) |
 | fixed | g-tools-2 | [A complete receipt became `pending` again if a later value's TTL outlasted `ledger_retention`](receipt-pending-after-retention.md) |
+| fixed | g-tools-4 | [A delete without a stored request ID blocks the replay of `AsyncClient`](delete-without-id-blocks-replay.md) |
 | fixed | g-tools-5 | [`migrate --resume` restored a deleted key that the source renamed away and back](migration-restores-renamed-key.md) |
 | fixed | g-tools-6 | [`migrate` failed if the source's `timeout` closed an idle connection](migration-fails-on-idle-timeout.md) |
 | fixed | history-10 | [An abandoned write restored its key after a `FLUSHALL` that another node had received](abandoned-write-after-flushall.md) |
@@ -141,6 +119,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | history-8, cluster-8, clients-11, test-order-2 | [On the endpoint, cold reads took 3 to 9 s to fail in an outage](endpoint-cold-read-deadline.md) |
 | fixed | history-9, leads-18 | [`DBSIZE` omitted the keys of a draining node, or counted them twice](dbsize-across-drain.md) |
 | fixed | K1 | [After a short client partition, an abandoned `DEL` deleted a later acknowledged `SET`](delayed-delete-after-partition.md) |
+| fixed | K10, test-damage-1, test-damage-2, t-clients-13 | [After a crash, GLIDE and ioredis send a transaction without its `WATCH`](clients-lose-watch-after-crash.md) |
 | fixed | K12 | [`CORRUPT` outlasted wrong 404s by seconds](corrupt-outlasts-wrong-replies.md) |
 | fixed | K13 | [Writes timed out for minutes after an outage that filled the queues](writes-time-out-after-outage.md) |
 | fixed | K17 | [A node that could not lock its cache directory saved no rollback guard, and blocked erasure and moves](unlockable-cache-directory.md) |
@@ -152,7 +131,9 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | K4 | [Cluster-port `SCAN` and `DBSIZE` omitted keys with a stale slot map](scan-trusts-stale-slot-map.md) |
 | fixed | K5 | [With an unreachable owner, `SCAN` listed expired keys and omitted live ones](scan-judges-without-owner.md) |
 | fixed | K6 | [A replaced owner that still ran without the store served deleted values](replaced-owner-serves-stale-reads.md) |
+| fixed | K7 | [A paused or cut-off node served deleted values after `node forget` or `repair --apply`](forgotten-node-serves-stale-reads.md) |
 | fixed | K8 | [An expired key returned when its owner and witnesses restarted with slower clocks](expired-key-returns-after-full-restart.md) |
+| fixed | K9 | [A manifest that is lost with its log, or an old one put back over a claim, undoes writes](restored-manifest-undoes-writes.md) |
 | fixed | late-reads-1 | [In a cold start, a read on the endpoint took 4.5 s](endpoint-reads-exceed-two-seconds.md) |
 | fixed | late-reads-2 | [On an isolated node, a pipeline of reads failed after about 3 s](reads-wait-in-sequence.md) |
 | fixed | late-reads-3 | [Over a broken link between two nodes, the endpoint failed a command after 3 s](connect-outlasts-hold.md) |
@@ -186,6 +167,8 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | n-tools-1 | [`migrate` stopped once all nodes had new addresses](migration-stops-after-node-replacement.md) |
 | fixed | n-tools-2 | [In an outage, a read from the SSD failed between a refused write and an old one](ssd-read-fails-behind-refused-write.md) |
 | fixed | o-serving-2 | [A rolling restart failed the writes of threads that share a GLIDE client and a key](glide-turn-check-fails-rolling-restart.md) |
+| fixed | o-serving-3 | [After a move, the asyncio client of GLIDE reverses concurrent calls](glide-reverses-concurrent-calls.md) |
+| fixed | o-serving-4 | [When a crashed node returns, a GLIDE pipeline can undo its `DEL` without an error](glide-pipeline-reorders-after-quick-restart.md) |
 | fixed | operator-1 | [Plain `repair --apply` made an intact run unreadable for good](plain-repair-loses-intact-run.md) |
 | fixed | operator-10 | [Beside a 0.1.0 node, `FLUSHALL` replied `OK` and cleared one node](flushall-in-mixed-cluster.md) |
 | fixed | operator-11 | [`tierkv dev` deleted unrelated directories named `node-NUMBER`](dev-deletes-unrelated-directory.md) |
@@ -197,12 +180,16 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | operator-7 | [A torn newest manifest blocked a namespace while `verify` passed and `repair` did nothing](torn-manifest-is-not-repaired.md) |
 | fixed | operator-9 | [One node's flags relaxed the cluster's default erasure deadline and retention](node-relaxes-default-settings.md) |
 | fixed | order-check-1 | [In a rolling restart, the pipeline of a redis-py client with one thread got `UNAVAILABLE`](order-check-counts-redirected-writes.md) |
+| fixed | p-serving-1 | [After a crash, a GLIDE pipeline that repeats a write restored its deleted key](equal-glide-write-passes-as-resend.md) |
 | fixed | p-serving-2 | [After a crash, many concurrent ioredis `ERASE` and `ONCE` calls failed](ioredis-extension-fails-with-its-report.md) |
 | fixed | p-serving-3, o-serving-1 | [In a store stall, a write behind an uncached read expired and closed its endpoint connection](write-expires-behind-cold-read.md) |
+| fixed | p-serving-4 | [After a crash, an ioredis pipeline that repeats a write can restore its deleted key](equal-ioredis-write-undoes-delete.md) |
 | fixed | p-tools-1 | [The cutover reported a false difference while hashes expired](migration-reports-expiring-hashes-as-different.md) |
 | fixed | p-tools-2 | [One fault of the cluster ended `migrate --resume` during its scans](migration-resume-stops-at-a-target-fault.md) |
 | fixed | p-tools-3 | [`migrate` read ambiguous keys 5 s late, and missed their deletes](migration-defers-reads-of-deleted-keys.md) |
 | fixed | q-clients-1 | [After a crash, the write behind `ONCE` or `ERASE` in a redirected ioredis pipeline failed](ioredis-write-fails-behind-extension.md) |
+| fixed | q-clients-2, q-clients-3 | [A large batch of redirected writes fails in part](large-redirected-batch-fails.md) |
+| fixed | q-clients-4 | [While a crashed node is not forgotten, a rolling restart fails ioredis writes of a shared key](old-crash-refuses-ioredis-writes.md) |
 | fixed | q-core-1 | [In an outage, a cached read on the endpoint waited for the commit of a later write](read-waits-for-later-write-in-outage.md) |
 | fixed | q-tools-1 | [A plain import that was killed after its last row wrote all rows again](plain-import-killed-after-last-row.md) |
 | fixed | q-tools-2 | [A restart or an outage before its first row ended a plain import](plain-import-ends-on-outage-before-first-row.md) |
@@ -221,10 +208,13 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | server-8 | [A connection that streamed blank lines outlived the `AUTH` deadline](blank-lines-outlive-auth-deadline.md) |
 | fixed | server-9 | [A removed user's connection stayed open](removed-user-stays-connected.md) |
 | fixed | simulation-replay | [Some simulation seeds did not replay identically](simulation-replays-differ.md) |
+| fixed | stress-4 | [A plain import restored the old value of a key that was rewritten and had expired](import-restores-expired-rewrite.md) |
 | fixed | t-clients-1, t-clients-3, f-server-5 | [A redis-py write undid its `DEL` if it was resent after 5 s, or two minutes after a move](late-resend-passes-order-check.md) |
 | fixed | t-clients-10 | [A healthy endpoint refused the writes of a pipeline whose reads each wait for a commit](endpoint-fails-waiting-pipeline.md) |
+| fixed | t-clients-11, g-server-1 | [In an outage, a node closed a connection inside a long pipeline, and redis-py doubled its increments](expired-write-closes-inside-pipeline.md) |
 | fixed | t-clients-12 | [A drain cut a pipeline whose sending paused for 100 ms](drain-cuts-paused-pipeline.md) |
 | fixed | t-clients-2 | [The endpoint reported an owner's `OOM` as `EXECABORT`](endpoint-hides-error-behind-execabort.md) |
+| fixed | t-clients-4 | [A read of a shared redis-py client can miss the delete before it in its pipeline](shared-redis-py-reads-before-its-write.md) |
 | fixed | t-clients-6 | [A transaction that was refused as too large applied in a replay, after an erasure](refused-transaction-applies-in-replay.md) |
 | fixed | t-clients-7 | [Idle watches on the endpoint took an owner past its memory limit](forwarded-watches-hold-client-buffers.md) |
 | fixed | t-clients-8 | [Refused writes of a connection's last written key bypassed its limits](refused-writes-bypass-connection-limits.md) |
@@ -243,12 +233,14 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | test-clients-1 | [redis-py 7 lost its `WATCH` in a graceful stop, and `EXEC` restored a deleted key](redis-py-loses-watch.md) |
 | fixed | test-clients-3, test-python-3, test-python-4, test-scan-1 | [AsyncClient.write overtook a failed submit, so the replay restored an erased key](write-overtakes-failed-submit.md) |
 | fixed | test-clients-4 | [With TLS or `QUIT`, an abandoned write destroyed a later acknowledged one](trailing-bytes-hide-close-time.md) |
+| fixed | test-clients-5 | [With `scaleReads: "slave"`, an ioredis pipeline that starts with a read gets `UNAVAILABLE` for its writes](ioredis-pipeline-on-replica-port.md) |
 | fixed | test-clients-6 | [GLIDE's `SET` overtook its `DEL` if the redirecting node had not seen the crash](glide-order-without-seen-crash.md) |
 | fixed | test-clients-7 | [Idle connections with an open `MULTI` held all client buffers](idle-transaction-keeps-buffers.md) |
 | fixed | test-clients-8 | [In a rolling restart, a redis-py pipeline's `SET` overtook its `DEL` if threads shared the client](shared-redis-py-splits-pipeline.md) |
 | fixed | test-cluster-1 | [Replaced 0.1.0 processes that still ran without the store served deleted keys](replaced-old-release-serves-stale-reads.md) |
 | fixed | test-cluster-2 | [After a node's `endpoint` was changed and changed back, it served a restored bucket](rollback-guard-after-endpoint-change.md) |
 | fixed | test-cluster-3 | [Nodes that stopped cleanly while the store was down needed an operator after a reboot](clean-stop-in-outage-needs-operator.md) |
+| fixed | test-cluster-5 | [During an upgrade, a pause of only the witnesses ends an old owner's cached reads for the rest of an outage](old-owner-with-paused-witnesses.md) |
 | fixed | test-cluster-6 | [A node that lost the store and got SIGTERM blocked writes for 36 s](draining-node-without-store.md) |
 | fixed | test-cluster-7 | [`repair --apply` said that cleanly stopped nodes had not stopped cleanly](repair-blames-clean-stop.md) |
 | fixed | test-core-1 | [A write that only found its key expired made a bulk import discard that row](write-without-effect-hides-ingested-row.md) |
@@ -260,6 +252,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | test-damage-4 | [`repair --drop-damaged` always failed if a restored segment's damage filter was lost](repair-fails-on-filter-of-restored-segment.md) |
 | fixed | test-endpoint-1 | [After a short outage, an endpoint connection's pipelined cold reads kept failing](shedding-outlasts-outage.md) |
 | fixed | test-endpoint-2, t-operator-9, f-tools-1, f-tools-2, g-tools-3 | [`migrate` recorded expired and unsupported keys as deleted](migration-records-false-deletes.md) |
+| fixed | test-endpoint-3 | [In a graceful restart, a redirected redis-py write gets `UNAVAILABLE` if another client has just written its key](order-check-refuses-independent-writes.md) |
 | fixed | test-endpoint-4 | [The endpoint refused the writes of a pipeline whose large replies were read late](slow-reader-loses-small-writes.md) |
 | fixed | test-endpoint-5 | [`migrate` skipped all keys of a node of an earlier release](migration-skips-keys-of-earlier-node.md) |
 | fixed | test-endpoint-6, f-tools-4 | [`migrate --resume` restored followed deletes if the source had returned to an older state](migration-copies-rolled-back-source.md) |
@@ -306,6 +299,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | test-tools-16 | [An export beside a bulk commit was no snapshot](export-mixes-states-across-ingest.md) |
 | fixed | test-tools-17 | [After `repair --reset-clock`, earlier receipts stayed `pending`](receipt-pending-after-clock-reset.md) |
 | fixed | test-tools-2 | [A restored namespace that was refused was later served without a repair](evacuation-defeats-rollback-guard.md) |
+| fixed | test-tools-3, test-core-4 | [`ERASURE` said `complete` while a later value of the key was stored](erasure-complete-with-later-value.md) |
 | fixed | test-tools-4 | [After a lossy repair, compaction discarded every intact `DEL` entry](new-floor-discards-ledger-entries.md) |
 | fixed | test-tools-5 | [`migrate` from a disconnected replica exited 0 with stale keys](migration-from-disconnected-replica.md) |
 | fixed | test-tools-6 | [With `--replace`, an earlier row won if all fields of the last were deleted](replace-keeps-earlier-row.md) |
@@ -314,9 +308,11 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | test-tools-9 | [Text keys such as `42.0` passed in Parquet and JSON Lines](typed-text-keys-unchecked.md) |
 | fixed | test-upgrade-1 | [After a temporary downgrade, the rollback guard ignored the numbers that the earlier release had saved](rollback-guard-ignores-downgrade.md) |
 | fixed | test-upgrade-2 | [After many restarts, a replacement forgot that its 0.1.0 predecessor may run, which then served deleted keys](restarts-drop-running-predecessor.md) |
+| fixed | test-upgrade-3 | [During an upgrade from 0.1.0, one crash with a lost disk blocks the next failover, although `status` reports convergence](replaced-witness-blocks-failover-in-upgrade.md) |
 | fixed | tiers-1 | [Failed downloads during a warm-up marked a partial cache file as complete](warm-up-marks-partial-cache-file-complete.md) |
 | fixed | tiers-3 | [A slow cache disk during a warm-up stopped compaction, and then all writes](slow-disk-stops-compaction.md) |
 | fixed | tiers-4 | [A damaged segment was not republished although the SSD held its lost rows](segment-not-republished-from-cached-rows.md) |
+| fixed | tools-1 | [A request ID that is reused after its reply is erased gets `APPLIED`](reused-request-id-after-erasure.md) |
 | fixed | tools-2 | [An import without `--bulk` replaced writes that were acknowledged while it ran](plain-import-replaces-concurrent-writes.md) |
 | fixed | tools-3 | [The `ONCE` examples reported a refused repeat as the outcome of the write](once-examples-hide-unknown-outcome.md) |
 | fixed | tools-4 | [The test of a bulk import across a restart failed at times](former-owner-test-is-flaky.md) |
@@ -328,7 +324,9 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | u-operator-2 | [An import resumed the state file of another build with the same version](import-resumes-state-of-other-build.md) |
 | fixed | u-operator-3 | [`migrate` lengthened TTLs by the transfer time](migration-lengthens-ttls.md) |
 | fixed | u-operator-4 | [A node that was upgraded from 0.1.0 onto another disk let `ERASURE` say `complete`](upgrade-forgets-former-disk.md) |
+| fixed | user-trial-D1, user-trial-D4 | [An import with a newer source time restored an erased key](import-restores-erased-key.md) |
 | fixed | v-clients-1 | [In a graceful restart, a resent `SET` of a shared redis-py client undid its `DEL`](second-move-loses-order-check.md) |
+| fixed | v-clients-2 | [In a failover, a resent `SET` of a shared redis-py client can undo its `DEL`](shared-redis-py-splits-pipeline-in-failover.md) |
 | fixed | v-clients-3 | [After a move, a redis-py 7 client with one thread got `UNAVAILABLE` for a repeated value](order-check-keeps-second-redirect.md) |
 | fixed | v-clients-4 | [In a graceful stop, a redis-py pipeline with over 1,024 writes of one key failed](order-check-limits-writes-of-one-key.md) |
 | fixed | v-clients-5, w-clients-2, y-clients-2 | [A redis-py pipeline that took over 3 s to send restored deleted keys when its slot returned](long-pipeline-outlasts-redirect.md) |
@@ -344,7 +342,9 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | w-clients-1 | [A slot's owner refused the writes of a redis-py client that never paused](repeated-redirect-refuses-writes.md) |
 | fixed | w-tools-1 | [After a restore without `nodes/`, a node with another cache directory made `ERASURE` say `complete`](erasure-complete-after-lost-registrations.md) |
 | fixed | w-tools-2 | [A `configure` between a restore and the start lost a stricter erasure deadline](configure-after-restore-loses-settings.md) |
+| fixed | x-clients-1 | [A split redis-py pipeline that repeats a write restored its deleted key](equal-direct-write-passes-as-resend.md) |
 | fixed | x-clients-3, x-clients-4, y-clients-1 | [After a crash or a pause, the `SET` of an ioredis pipeline undid its `DEL`](ioredis-splits-pipeline-after-crash.md) |
+| fixed | x-clients-5, x-clients-7 | [A split redis-py pipeline that is slow to send can undo its `DEL`](slow-split-pipeline-outlasts-order-check.md) |
 | fixed | x-clients-6 | [`AsyncClient` forgot a submit that a timeout cancelled, so its replay restored an erased key](cancelled-submit-is-forgotten.md) |
 | fixed | x-core-1 | [With `CLIENT READTIMEOUT`, the endpoint failed cached reads of a distant owner](client-read-timeout-fails-cached-reads.md) |
 | fixed | x-core-2 | [In an outage, a read of a renewed key failed the cached reads beside it on the endpoint](queued-renewal-fails-cached-reads.md) |
@@ -360,6 +360,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | x-operator-6 | [An export of a diverged copy from before `upgrade` passed the history check, and restored erased keys](export-of-copy-from-before-upgrade.md) |
 | fixed | x-operator-empty-part | [One empty JSON Lines file made `import` reject its directory](empty-json-lines-part-fails-import.md) |
 | fixed | x-operator-late-upload-window | [The manual listed `late_upload_window` as changeable on a running node](late-upload-window-listed-as-changeable.md) |
+| fixed | y-clients-3 | [A GLIDE write gets `UNAVAILABLE` if its namespace returns to a node within 5 s](glide-write-fails-after-two-moves.md) |
 | fixed | y-core-1 | [On the endpoint, `CLIENT READTIMEOUT` ran while a read waited for its client](client-read-timeout-counts-postponed-wait.md) |
 | fixed | y-core-3 | [On the endpoint, a read between a write and its `EXPIRE` left the row without a TTL](read-separates-write-from-expiry.md) |
 | fixed | y-tools-1 | [A bulk import of an export beside another source restored deleted and erased keys](bulk-import-shares-export-batch.md) |
@@ -371,6 +372,8 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | z-clients-4 | [On the endpoint, a long pipeline waited again and again for a missing owner](large-replies-renew-failed-hold.md) |
 | fixed | z-clients-5 | [A node that had just returned redirected ioredis writes without the order check](ioredis-redirect-is-not-reported.md) |
 | fixed | z-core-1 | [On the endpoint, an `EXPIRE` at the end of a long pipeline failed the reads before it](expiry-fails-reads-of-long-pipeline.md) |
+| fixed | z-tools-1 | [Without a clean cutover, the migration floor covered only the first hidden delete](migration-floor-misses-later-deletes.md) |
 | fixed | z-tools-2 | [A node that replaced its damaged registration lost the wait for unregistered caches](damaged-registration-loses-unregistered-caches.md) |
+| fixed | z-tools-2b | [After a restore without `nodes/`, forgetting a damaged registration made `ERASURE` say `complete`](forget-of-damaged-registration-ends-wait.md) |
 | fixed | z-tools-3 | [After a restore, a forgotten node hid the loss of the other registrations](forgotten-node-hides-lost-registrations.md) |
 | fixed | z-tools-4 | [The import of another file adopted the job of an import that was killed before its first row](plain-import-adopts-job-of-other-sources.md) |

@@ -3,7 +3,7 @@
 - ID: cluster-7
 - State: partly fixed
 - Found by: an independent model tester of the cluster layer
-- Test: `minority_takes_no_namespace_from_a_running_node`, `one_of_two_equal_zones_takes_no_namespace_from_a_running_node` in `crates/tierkv-cluster/tests/cluster/recovery.rs`
+- Test: `minority_takes_no_namespace_from_a_running_node`, `known_bug_one_of_two_equal_zones_takes_no_namespace_from_a_running_node` in `crates/tierkv-cluster/tests/cluster/recovery.rs`
 
 ## Symptom
 

@@ -3,7 +3,7 @@
 - ID: y-core-4
 - State: partly fixed
 - Found by: an independent model tester of the fixes
-- Test: `read_only_transactions_of_many_connections_stay_within_the_client_buffers` and the expected failure `forwarded_loads_of_many_connections_stay_within_the_client_buffers` in `crates/tierkv-server/tests/server/proxy_limits.rs`
+- Test: `read_only_transactions_of_many_connections_stay_within_the_client_buffers` and the expected failure `known_bug_forwarded_loads_of_many_connections_stay_within_the_client_buffers` in `crates/tierkv-server/tests/server/proxy_limits.rs`
 
 ## Symptom
 

@@ -3,7 +3,7 @@
 - ID: x-core-5b
 - State: open
 - Found by: a developer, as the cost of another fix
-- Test: the expected failure `read_of_a_silent_owner_beside_a_large_reply_fails_within_two_seconds` in `crates/tierkv-server/tests/server/proxy_deadlines.rs`
+- Test: the expected failure `known_bug_read_of_a_silent_owner_beside_a_large_reply_fails_within_two_seconds` in `crates/tierkv-server/tests/server/proxy_deadlines.rs`
 
 ## Symptom
 

@@ -3,7 +3,7 @@
 - ID: tiers-5
 - State: open
 - Found by: an independent model tester of the read path and cache tiers
-- Test: the expected failure `lost_segment_does_not_hide_older_keys_from_a_cold_node` in `crates/tierkv-tree/tests/tree/recovery.rs`
+- Test: the expected failure `known_bug_lost_segment_does_not_hide_older_keys_from_a_cold_node` in `crates/tierkv-tree/tests/tree/recovery.rs`
 
 ## Symptom
 

@@ -3,7 +3,7 @@
 - ID: simulation-1599
 - State: open
 - Found by: the project's own simulation
-- Test: the expected failure `writes_continue_with_a_lost_segment_in_every_run` in `crates/tierkv-tree/tests/tree/recovery.rs`
+- Test: the expected failure `known_bug_writes_continue_with_a_lost_segment_in_every_run` in `crates/tierkv-tree/tests/tree/recovery.rs`
 
 ## Symptom
 

@@ -3,7 +3,7 @@
 - ID: commit-7
 - State: no fix exists
 - Found by: an independent model tester of the write path
-- Test: the expected failure `takeover_does_not_wait_for_a_locked_manifest_object` in `crates/tierkv-engine/tests/engine/store_assumptions.rs`
+- Test: the expected failure `known_bug_takeover_does_not_wait_for_a_locked_manifest_object` in `crates/tierkv-engine/tests/engine/store_assumptions.rs`
 
 ## Symptom
 

@@ -3,7 +3,7 @@
 - ID: test-core-8
 - State: open
 - Found by: an independent model tester of the core
-- Test: `row_stays_cached_while_the_swap_of_an_ingest_fails` in `crates/tierkv-engine/tests/engine/clears.rs`
+- Test: `known_bug_row_stays_cached_while_the_swap_of_an_ingest_fails` in `crates/tierkv-engine/tests/engine/clears.rs`
 
 ## Symptom
 

@@ -3,7 +3,7 @@
 - ID: K7b
 - State: open
 - Found by: the project's own review
-- Test: the expected failure `pause_of_all_nodes_in_an_outage_does_not_end_cached_reads` in `crates/tierkv-cluster/tests/cluster/former_processes.rs`
+- Test: the expected failure `known_bug_pause_of_all_nodes_in_an_outage_does_not_end_cached_reads` in `crates/tierkv-cluster/tests/cluster/former_processes.rs`
 
 ## Symptom
 

@@ -3,7 +3,7 @@
 - ID: K20
 - State: open
 - Found by: measurements on 40 nodes
-- Test: `joining_node_fails_no_write_on_a_slow_store` in `crates/tierkv-server/tests/server/slow_stores.rs` (expected to fail)
+- Test: `known_bug_joining_node_fails_no_write_on_a_slow_store` in `crates/tierkv-server/tests/server/slow_stores.rs` (expected to fail)
 
 ## Symptom
 

@@ -3,7 +3,7 @@
 - ID: test-cluster-4
 - State: partly fixed
 - Found by: an independent model tester of the fixes to the cluster layer
-- Test: `proof_of_an_exit_outlasts_a_start_whose_uploads_are_torn` in `crates/tierkv-cluster/tests/cluster/former_processes.rs`, `successor_with_a_new_disk_proves_the_exit_of_an_earlier_release` in `crates/tierkv-cluster/src/membership/start_tests.rs`
+- Test: `proof_of_an_exit_outlasts_a_start_whose_uploads_are_torn` in `crates/tierkv-cluster/tests/cluster/former_processes.rs`, `known_bug_successor_with_a_new_disk_proves_the_exit_of_an_earlier_release` in `crates/tierkv-cluster/src/membership/start_tests.rs`
 
 ## Symptom
 

@@ -3,7 +3,7 @@
 - ID: q-core-2
 - State: partly fixed
 - Found by: an independent model tester of the core
-- Test: `writes_behind_postponed_reads_get_their_whole_wait_for_an_owner` and the expected failure `writes_behind_postponed_reads_succeed_on_many_connections` in `crates/tierkv-server/tests/server/proxy_limits.rs`
+- Test: `writes_behind_postponed_reads_get_their_whole_wait_for_an_owner` and the expected failure `known_bug_writes_behind_postponed_reads_succeed_on_many_connections` in `crates/tierkv-server/tests/server/proxy_limits.rs`
 
 ## Symptom
 

@@ -3,7 +3,7 @@
 - ID: q-core-3
 - State: open
 - Found by: an independent model tester of the core
-- Test: the expected failure `read_window_does_not_separate_writes_from_their_expiries` in `crates/tierkv-server/tests/server/proxy_limits.rs`
+- Test: the expected failure `known_bug_read_window_does_not_separate_writes_from_their_expiries` in `crates/tierkv-server/tests/server/proxy_limits.rs`
 
 ## Symptom
 

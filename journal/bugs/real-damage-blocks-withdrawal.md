@@ -3,7 +3,7 @@
 - ID: K11
 - State: partly fixed
 - Found by: the project's own simulation
-- Test: `damaged_block_keeps_only_its_own_range_from_being_withdrawn` and the expected failure `lost_segment_does_not_keep_other_keys_from_being_withdrawn` in `crates/tierkv-tree/tests/tree/recovery.rs`
+- Test: `damaged_block_keeps_only_its_own_range_from_being_withdrawn` and the expected failure `known_bug_lost_segment_does_not_keep_other_keys_from_being_withdrawn` in `crates/tierkv-tree/tests/tree/recovery.rs`
 
 ## Symptom
 

@@ -3,7 +3,7 @@
 - ID: K19
 - State: open
 - Found by: the project's own benchmarks, and reproduced by an independent model tester
-- Test: `many_namespaces_fail_over_within_two_seconds_on_a_slow_link` in `crates/tierkv-cluster/tests/cluster/recovery.rs`
+- Test: `known_bug_many_namespaces_fail_over_within_two_seconds_on_a_slow_link` in `crates/tierkv-cluster/tests/cluster/recovery.rs`
 
 ## Symptom
 

@@ -3,7 +3,7 @@
 - ID: slow-prefix
 - State: partly fixed
 - Found by: an independent model tester of the cluster's fixes
-- Test: `slow_log_uploads_of_two_namespaces_fail_no_write_to_another`, and the expected failure `slow_log_uploads_of_two_namespaces_fail_no_direct_commit_of_another`, in `crates/tierkv-server/tests/server/slow_stores.rs`
+- Test: `slow_log_uploads_of_two_namespaces_fail_no_write_to_another`, and the expected failure `known_bug_slow_log_uploads_of_two_namespaces_fail_no_direct_commit_of_another`, in `crates/tierkv-server/tests/server/slow_stores.rs`
 
 ## Symptom
 

@@ -3,7 +3,7 @@
 - ID: K26
 - State: partly fixed
 - Found by: a review of the manual
-- Test: `wrong_passwords_are_limited_across_connections` and `parallel_guesses_delay_only_short_passwords_from_their_address` (fixed), and `default_ledger_key_is_not_in_the_bucket` (expected to fail), in `crates/tierkv-server/tests/server/security.rs`
+- Test: `wrong_passwords_are_limited_across_connections` and `parallel_guesses_delay_only_short_passwords_from_their_address` (fixed), and `known_bug_default_ledger_key_is_not_in_the_bucket` (expected to fail), in `crates/tierkv-server/tests/server/security.rs`
 
 ## Symptom
 

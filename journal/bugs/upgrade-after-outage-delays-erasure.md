@@ -3,7 +3,7 @@
 - ID: q-tools-6
 - State: open
 - Found by: an independent model tester of the operator's tools
-- Test: the expected failure `erasure_needs_no_confirmation_after_an_earlier_release_stops_in_an_outage` in `crates/tierkv-cluster/tests/cluster/lost_registrations.rs`
+- Test: the expected failure `known_bug_erasure_needs_no_confirmation_after_an_earlier_release_stops_in_an_outage` in `crates/tierkv-cluster/tests/cluster/lost_registrations.rs`
 
 ## Symptom
 

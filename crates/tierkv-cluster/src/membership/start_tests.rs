@@ -142,7 +142,7 @@ async fn successor_of_a_process_without_a_cache_id_has_a_former_cache_only_with_
 /// Known issue: journal/bugs/proof-of-exit-is-lost.md
 #[test]
 #[should_panic(expected = "the exit is not proven")]
-fn successor_with_a_new_disk_proves_the_exit_of_an_earlier_release() {
+fn known_bug_successor_with_a_new_disk_proves_the_exit_of_an_earlier_release() {
     let former = Registration::Intact(Member::for_test(0, ""), Default::default());
     let member = Member { process_id: 2, disk_id: 2, ..Member::for_test(0, "") };
     let details = RegistrationDetails { socket_id: Some(1), ..Default::default() };

@@ -130,7 +130,7 @@ async fn pause_of_one_node_in_an_outage_does_not_end_cached_reads() {
 /// Known issue: journal/bugs/pause-in-outage-ends-cached-reads.md
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the cached read fails")]
-async fn pause_of_all_nodes_in_an_outage_does_not_end_cached_reads() {
+async fn known_bug_pause_of_all_nodes_in_an_outage_does_not_end_cached_reads() {
     let (cluster, namespace) = start_with_values(3).await;
     cluster.start_store_outage();
     (0..3).for_each(|index| cluster.pause_node(index));

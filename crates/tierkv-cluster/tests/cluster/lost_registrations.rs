@@ -303,6 +303,6 @@ async fn erasure_needs_no_confirmation_after_a_stop_in_an_outage() {
 /// Known issue: journal/bugs/upgrade-after-outage-delays-erasure.md
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the erasure waits for a confirmation")]
-async fn erasure_needs_no_confirmation_after_an_earlier_release_stops_in_an_outage() {
+async fn known_bug_erasure_needs_no_confirmation_after_an_earlier_release_stops_in_an_outage() {
     check_erasure_after_stop_in_outage(3).await;
 }

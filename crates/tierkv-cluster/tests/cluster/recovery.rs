@@ -105,7 +105,7 @@ async fn minority_takes_no_namespace_from_a_running_node() {
 /// Known issue: journal/bugs/cut-off-nodes-take-namespaces.md
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "namespaces were taken from running nodes")]
-async fn one_of_two_equal_zones_takes_no_namespace_from_a_running_node() {
+async fn known_bug_one_of_two_equal_zones_takes_no_namespace_from_a_running_node() {
     for side in [[0, 2, 4, 6], [1, 3, 5, 7]] {
         check_partition(&start_in_two_zones(8).await, &side).await;
     }
@@ -200,7 +200,7 @@ async fn many_namespaces_fail_over_within_two_seconds_on_a_fast_link() {
 /// Known issue: journal/bugs/slow-failover-with-many-namespaces.md
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the failover took")]
-async fn many_namespaces_fail_over_within_two_seconds_on_a_slow_link() {
+async fn known_bug_many_namespaces_fail_over_within_two_seconds_on_a_slow_link() {
     check_failover_with_unflushed_writes(37.0).await;
 }
 

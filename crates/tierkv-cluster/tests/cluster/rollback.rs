@@ -162,7 +162,7 @@ async fn backup_whose_rollback_was_accepted_before_a_delete_is_refused() {
 /// Known issue: journal/bugs/rollback-guard-shared-with-copy.md
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the original is refused")]
-async fn node_that_has_served_a_copy_serves_the_original_again() {
+async fn known_bug_node_that_has_served_a_copy_serves_the_original_again() {
     let (cluster, _) = delete_keys_after_backup(1).await;
     let original = cluster.copy_bucket();
     cluster.start_node(0).await;

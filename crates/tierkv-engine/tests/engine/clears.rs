@@ -119,7 +119,7 @@ async fn write_that_only_finds_its_key_expired_does_not_hide_an_ingested_row() {
 /// Known issue: journal/bugs/outage-during-ingest-commit.md
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the row left RAM before the ingest was published")]
-async fn row_stays_cached_while_the_swap_of_an_ingest_fails() {
+async fn known_bug_row_stays_cached_while_the_swap_of_an_ingest_fails() {
     let cluster = Cluster::create(1).await;
     let node = cluster.take_over().await;
     node.set("key", "old").await;

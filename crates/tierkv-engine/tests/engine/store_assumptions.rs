@@ -202,7 +202,7 @@ async fn erasure_with_a_short_deadline_outlasts_a_repeated_upload_of_a_committed
 /// Known issue: journal/bugs/minio-locks-manifest-during-upload.md
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the takeover is late")]
-async fn takeover_does_not_wait_for_a_locked_manifest_object() {
+async fn known_bug_takeover_does_not_wait_for_a_locked_manifest_object() {
     let cluster = Cluster::create(5).await;
     let sequence = start_idle_owner(&cluster).await.namespace.get_published_sequence();
     let rule = FaultRule::new(Fault::Timeout).with_key(&get_manifest_key(0, sequence + 1));

@@ -301,7 +301,7 @@ async fn transaction_of_a_reset_connection_keeps_its_reads() {
 /// Known issue: journal/bugs/abandoned-write-with-hidden-close.md
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the abandoned write restored the key")]
-async fn write_whose_close_is_hidden_does_not_undo_a_delete() {
+async fn known_bug_write_whose_close_is_hidden_does_not_undo_a_delete() {
     let node = start_single_node(ServerConfig::default()).await;
     let mut client = node.connect();
     sleep(Duration::from_secs(1)).await;

@@ -58,7 +58,7 @@ async fn transaction_waits_for_the_acknowledgement_of_its_earlier_replies() {
 /// Known issue: journal/bugs/abandoned-write-with-hidden-close.md
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the abandoned write restored the key")]
-async fn lone_write_whose_fin_is_lost_does_not_undo_a_delete_without_tls() {
+async fn known_bug_lone_write_whose_fin_is_lost_does_not_undo_a_delete_without_tls() {
     let node = start_single_node(ServerConfig::default()).await;
     deliver_without_fin(&node, Port::Cluster, &["SET key old"], "DEL key").await;
     let value = read_final_value(&node, "key").await;

@@ -253,7 +253,7 @@ async fn client_read_timeout_does_not_count_the_wait_for_the_client() {
 /// Known issue: journal/bugs/late-read-error-beside-large-replies.md
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the read took over 2 s")]
-async fn read_of_a_silent_owner_beside_a_large_reply_fails_within_two_seconds() {
+async fn known_bug_read_of_a_silent_owner_beside_a_large_reply_fails_within_two_seconds() {
     let deployment = create_cold_deployment();
     let [entry, owner, other] = start_distant_nodes(&deployment, 1).await;
     let (key, large_key) = (owner.find_owned_key(), other.find_owned_key());

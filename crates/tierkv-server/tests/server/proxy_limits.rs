@@ -261,7 +261,7 @@ async fn read_only_transactions_of_many_connections_stay_within_the_client_buffe
 /// Known issue: journal/bugs/forwarded-loads-exceed-memory-limit.md
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the replies exceeded the client buffers")]
-async fn forwarded_loads_of_many_connections_stay_within_the_client_buffers() {
+async fn known_bug_forwarded_loads_of_many_connections_stay_within_the_client_buffers() {
     let mut deployment = crate::pipelines::create_cold_deployment();
     deployment.server_config.client_buffer_bytes = 16 << 20;
     let [node] = deployment.start_nodes().await;
@@ -308,7 +308,7 @@ async fn writes_behind_postponed_reads_get_their_whole_wait_for_an_owner() {
 /// Known issue: journal/bugs/read-window-fails-writes.md
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "-UNAVAILABLE")]
-async fn writes_behind_postponed_reads_succeed_on_many_connections() {
+async fn known_bug_writes_behind_postponed_reads_succeed_on_many_connections() {
     let mut deployment = Deployment::default();
     deployment.server_config.client_buffer_bytes = 32 << 20;
     let [node] = deployment.start_nodes().await;
@@ -318,7 +318,7 @@ async fn writes_behind_postponed_reads_succeed_on_many_connections() {
 /// Known issue: journal/bugs/read-window-separates-expiry.md
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "-UNAVAILABLE")]
-async fn read_window_does_not_separate_writes_from_their_expiries() {
+async fn known_bug_read_window_does_not_separate_writes_from_their_expiries() {
     const ROW_COUNT: usize = 80;
     let mut deployment = Deployment::default();
     deployment.server_config.client_buffer_bytes = 32 << 20;

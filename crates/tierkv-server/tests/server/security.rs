@@ -238,7 +238,7 @@ async fn retries_of_an_outdated_password_delay_nobody() {
 /// Known issue: journal/bugs/unlimited-guesses-of-passwords-and-deleted-keys.md
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the ledger key derives from the bucket")]
-async fn default_ledger_key_is_not_in_the_bucket() {
+async fn known_bug_default_ledger_key_is_not_in_the_bucket() {
     let node = start_secured_node().await;
     let object = node.backend.read_object(CLUSTER_RECORD_KEY).unwrap();
     let record = ClusterRecord::from_bytes(&object.bytes).unwrap();

@@ -153,7 +153,7 @@ async fn slow_log_uploads_of_two_namespaces_fail_no_write_to_another() {
 /// Known issue: journal/bugs/slow-namespace-delays-stream.md
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "a write to a healthy namespace failed")]
-async fn slow_log_uploads_of_two_namespaces_fail_no_direct_commit_of_another() {
+async fn known_bug_slow_log_uploads_of_two_namespaces_fail_no_direct_commit_of_another() {
     check_writes_beside_slow_namespaces(4 << 20).await;
 }
 
@@ -192,7 +192,7 @@ async fn check_writes_beside_slow_namespaces(row_bytes: usize) {
 /// Known issue: journal/bugs/planned-moves-fail-writes.md
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "writes failed during the planned moves")]
-async fn joining_node_fails_no_write_on_a_slow_store() {
+async fn known_bug_joining_node_fails_no_write_on_a_slow_store() {
     let deployment = Deployment::default();
     let [node] = deployment.start_nodes().await;
     deployment.backend.set_latency(Latency::Fixed(Duration::from_millis(500)));

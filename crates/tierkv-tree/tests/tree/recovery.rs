@@ -110,7 +110,7 @@ async fn damaged_block_keeps_only_its_own_range_from_being_withdrawn() {
 /// Known issue: journal/bugs/real-damage-blocks-withdrawal.md
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "keys of an intact segment fail")]
-async fn lost_segment_does_not_keep_other_keys_from_being_withdrawn() {
+async fn known_bug_lost_segment_does_not_keep_other_keys_from_being_withdrawn() {
     let remove_object = |harness: &Harness, key: &str| assert!(harness.backend.remove_object(key));
     let (harness, [_, new_records]) = damage_output_of_recording(remove_object).await;
     assert!(
@@ -122,7 +122,7 @@ async fn lost_segment_does_not_keep_other_keys_from_being_withdrawn() {
 /// Known issue: journal/bugs/lost-segment-hides-older-keys.md
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "keys of an intact segment fail")]
-async fn lost_segment_does_not_hide_older_keys_from_a_cold_node() {
+async fn known_bug_lost_segment_does_not_hide_older_keys_from_a_cold_node() {
     let (mut harness, records) =
         (Harness::new(1, TreeConfig::default()), create_strings(0..100, "old"));
     harness.flush(records.clone()).await;
@@ -138,7 +138,7 @@ async fn lost_segment_does_not_hide_older_keys_from_a_cold_node() {
 /// Known issue: journal/bugs/many-damaged-runs-stop-writes.md
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "writes stop")]
-async fn writes_continue_with_a_lost_segment_in_every_run() {
+async fn known_bug_writes_continue_with_a_lost_segment_in_every_run() {
     let mut harness = Harness::new(1, TreeConfig::default());
     for _ in 0..64 {
         let id = flush_segment(&mut harness, create_strings(0..10, "value")).await;
