@@ -1,6 +1,7 @@
 //! What the server needs to know about a command before it runs.
 
 use crate::arguments::Arguments;
+use crate::data::bit_fields::returns_stored_bits;
 use crate::data::collections::parse_key_count;
 use crate::data::import::ImportRow;
 use crate::data::options::SetOptions;
@@ -39,6 +40,8 @@ pub enum KeyRange {
     Second,
     /// Every argument after the name.
     All,
+    /// Every argument from index 2.
+    FromSecond,
     /// Arguments 1, 3, 5 and so on.
     Pairs,
     /// Arguments 1 and 2.
@@ -98,12 +101,15 @@ impl Command {
         &self,
         arguments: Arguments<'a>,
     ) -> impl ExactSizeIterator<Item = &'a [u8]> + Clone + use<'a> {
-        let first_index = 1 + usize::from(self.keys == KeyRange::Second);
+        let first_index =
+            1 + usize::from(matches!(self.keys, KeyRange::Second | KeyRange::FromSecond));
         let (count, step) = match self.keys {
             KeyRange::None => (0, 1),
             KeyRange::Second => (usize::from(arguments.len() > 2), 1),
             KeyRange::First => (usize::from(arguments.len() > 1), 1),
-            KeyRange::All => (arguments.len().saturating_sub(1), 1),
+            KeyRange::All | KeyRange::FromSecond => {
+                (arguments.len().saturating_sub(first_index), 1)
+            }
             KeyRange::Pairs => (arguments.len() / 2, 2),
             KeyRange::FirstTwo => (arguments.len().saturating_sub(1).min(2), 1),
             KeyRange::Counted => (self.count_keys(arguments, 1), 1),
@@ -131,6 +137,12 @@ impl Command {
         self.kind == CommandKind::Write
             || matches!(self.id, CommandId::Erase | CommandId::Import)
             || self.is_unblock()
+    }
+
+    /// Returns whether the command removes from its first key what it stores under its second.
+    pub fn is_move(&self) -> bool {
+        use CommandId::*;
+        matches!(self.id, Rename | RenameNx | SMove | LMove | RPopLPush)
     }
 
     /// Returns whether this is `TIERKV UNBLOCK`.
@@ -170,6 +182,7 @@ impl Command {
             CommandId::Set => {
                 !SetOptions::parse_set(arguments).is_ok_and(|options| options.returns_old_value)
             }
+            CommandId::BitField => !returns_stored_bits(arguments),
             CommandId::Erase | CommandId::Import => true,
             _ => self.kind != CommandKind::Server && !self.has_flag(RETURNS_DATA),
         }

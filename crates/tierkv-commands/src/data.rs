@@ -1,20 +1,26 @@
 //! The data commands. Each checks its arguments in Valkey's order, so that a
 //! request with several faults gets the same error.
 
+pub(crate) mod bit_fields;
+pub(crate) mod bits;
 pub(crate) mod collections;
 pub(crate) mod counters;
 pub(crate) mod field_expiry;
 pub(crate) mod hash_reads;
 pub(crate) mod hash_writes;
+pub(crate) mod hyperloglog;
 pub(crate) mod import;
+pub(crate) mod key_copies;
 pub(crate) mod keys;
 pub(crate) mod options;
+pub(crate) mod random_fields;
 pub(crate) mod strings;
 pub(crate) mod time;
 
 use tierkv_format::hash::{HashEditor, HashView};
 use tierkv_format::paged::ValueUpdate;
 use tierkv_format::record::{MAX_VALUE_BYTES, RecordPatch};
+use tierkv_format::string_editor::StringEditor;
 use tierkv_format::{Expiry, Record, RecordKind, RecordRef};
 
 use crate::arguments::Arguments;
@@ -24,6 +30,8 @@ use crate::keyspace::Keyspace;
 
 /// A shorter record is copied faster than it is patched.
 const MIN_PATCHED_BYTES: usize = 1 << 10;
+/// Bounds the time for which a command that combines strings occupies its thread.
+const MAX_INPUT_BYTES: usize = 512 << 20;
 
 /// Refuses a record that holds no user value. The engine filters these, so this is a second guard.
 #[inline]
@@ -64,6 +72,10 @@ fn check_string_length(length: usize) -> CommandResult {
     if length > MAX_VALUE_BYTES { Err(CommandError::StringTooLarge) } else { Ok(()) }
 }
 
+fn check_input_length(length: usize) -> CommandResult {
+    if length > MAX_INPUT_BYTES { Err(CommandError::TooManyBytes(MAX_INPUT_BYTES)) } else { Ok(()) }
+}
+
 /// The state of a key before a write.
 struct OldValue(Option<Record>);
 
@@ -102,6 +114,10 @@ impl WriteContext<'_> {
         let old = OldValue(self.keyspace.get_for_command(key, self.command, self.arguments));
         old.view().map_or(Ok(()), check_record)?;
         Ok(old)
+    }
+
+    fn load_keys(&mut self, keys: Arguments<'_>) -> CommandResult<Vec<OldValue>> {
+        keys.iter().map(|key| self.load_key(key)).collect()
     }
 
     fn load_old_value(&mut self) -> CommandResult<OldValue> {
@@ -147,6 +163,18 @@ impl WriteContext<'_> {
         check_string_length(value.len())?;
         let expiry = Expiry { key_ms: old.get_expiry_ms(), ..Expiry::NEVER };
         self.keyspace.put(self.arguments.get(1), RecordKind::String, expiry, value);
+        Ok(())
+    }
+
+    /// Like [`Self::update_string`], for an `editor` of `old`. Without a change, it writes nothing.
+    fn edit_string(&mut self, old: &OldValue, editor: &StringEditor<'_>) -> CommandResult {
+        if editor.has_changes() {
+            self.update_string(old, editor.get_value())?;
+            // Edits of strings belong to the same stored feature as collections.
+            if self.keyspace.allows_collections() {
+                self.keyspace.record_edit(self.arguments.get(1), Some(editor));
+            }
+        }
         Ok(())
     }
 

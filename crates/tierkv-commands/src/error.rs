@@ -54,6 +54,12 @@ pub enum CommandError {
     NoInputKey(&'static str),
     #[error("ERR the command would process more than {0} members")]
     TooManyMembers(usize),
+    #[error("ERR the command would process more than {0} bytes")]
+    TooManyBytes(usize),
+    #[error("WRONGTYPE Key is not a valid HyperLogLog string value.")]
+    NotHyperLogLog,
+    #[error("INVALIDOBJ Corrupted HLL object detected")]
+    CorruptHyperLogLog,
     #[error("ERR reply exceeds maximum allowed size ({0} bytes)")]
     ReplyTooLarge(u32),
     #[error("ERR pattern exceeds maximum allowed size ({MAX_PATTERN_BYTES} bytes)")]

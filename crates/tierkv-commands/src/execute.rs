@@ -10,7 +10,10 @@ use crate::arguments::Arguments;
 use crate::command::{Command, CommandKind};
 use crate::data::collections::{self, ReadContext};
 use crate::data::time::TimeFormat;
-use crate::data::{WriteContext, counters, field_expiry, hash_reads, hash_writes, keys, strings};
+use crate::data::{
+    WriteContext, bit_fields, bits, counters, field_expiry, hash_reads, hash_writes, hyperloglog,
+    key_copies, keys, random_fields, strings,
+};
 use crate::error::CommandResult;
 use crate::keyspace::Keyspace;
 use crate::reply::ReplyWriter;
@@ -90,6 +93,12 @@ fn dispatch_read(
         MGet => strings::get_values(records, writer),
         GetRange | Substr => strings::get_range(record, arguments, writer),
         StrLen => strings::get_length(record, writer),
+        GetBit => bits::get_bit(record, arguments, writer),
+        BitCount => bits::count_bits(record, arguments, writer),
+        BitPos => bits::find_bit(record, arguments, writer),
+        BitFieldRo => bit_fields::get_fields(record, arguments, writer),
+        PfCount => hyperloglog::count_elements(records, writer),
+        HRandField => random_fields::get_random_fields(record, arguments, now_ms, writer),
         HGet => hash_reads::get_value(record, arguments.get(2), writer),
         HMGet => hash_reads::get_values(record, arguments.skip(2), writer),
         HGetAll => hash_reads::get_entries(record, writer),
@@ -130,6 +139,11 @@ fn dispatch_write(context: &mut WriteContext<'_>, writer: &mut ReplyWriter<'_>) 
         SetRange => strings::set_range(context, writer),
         Append => strings::append_value(context, writer),
         DelIfEq => strings::delete_equal_value(context, writer),
+        SetBit => bits::set_bit(context, writer),
+        BitOp => bits::combine_strings(context, writer),
+        BitField => bit_fields::update_fields(context, writer),
+        PfAdd => hyperloglog::add_elements(context, writer),
+        PfMerge => hyperloglog::store_union(context, writer),
         Incr | Decr | IncrBy | DecrBy => counters::increment_string(context, writer),
         IncrByFloat => counters::increment_float_string(context, writer),
         HIncrBy => counters::increment_field(context, writer),
@@ -146,6 +160,8 @@ fn dispatch_write(context: &mut WriteContext<'_>, writer: &mut ReplyWriter<'_>) 
         HPersist => field_expiry::remove_expiry_times(context, writer),
         Del | Unlink => keys::delete_keys(context, writer),
         Expire | PExpire | ExpireAt | PExpireAt => keys::set_expiry_time(context, writer),
+        Rename | RenameNx => key_copies::rename_key(context, writer),
+        Copy => key_copies::copy_key(context, writer),
         Persist => keys::remove_expiry_time(context, writer),
         _ => collections::dispatch_write(context, writer),
     }

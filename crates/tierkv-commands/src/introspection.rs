@@ -119,6 +119,7 @@ fn write_command_info(command: &Command, writer: &mut ReplyWriter<'_>) {
         KeyRange::Second => (2, 2, 1),
         KeyRange::FirstTwo => (1, 2, 1),
         KeyRange::All => (1, -1, 1),
+        KeyRange::FromSecond => (2, -1, 1),
         KeyRange::Pairs => (1, -1, 2),
     };
     let count_index = command.keys.get_count_index();

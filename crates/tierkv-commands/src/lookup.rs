@@ -9,6 +9,8 @@ use crate::error::CommandError;
 use crate::table::{COMMANDS, CommandId, UNBLOCK_COMMAND};
 
 const BUCKET_COUNT: usize = 1024;
+/// Setting bit 5 folds the case of a letter, and turns no other byte into a letter.
+const CASE_BITS: u64 = u64::from_le_bytes([0x20; 8]);
 
 /// A name of 3 to 16 bytes as its first and last bytes, which together cover all of it.
 #[derive(Clone, Copy)]
@@ -18,10 +20,8 @@ struct PackedName {
 }
 
 impl PackedName {
-    /// Setting bit 5 folds case. It turns no other byte into a letter, and names are all letters.
     #[inline(always)]
     const fn pack(name: &[u8]) -> Option<Self> {
-        const CASE_BITS: u64 = u64::from_le_bytes([0x20; 8]);
         let (head, tail) = if let [first, second, third] = *name {
             (u32::from_le_bytes([first, second, third, 0]) as u64, 0)
         } else if name.len() > 16 {
@@ -33,12 +33,20 @@ impl PackedName {
         } else {
             return None;
         };
-        Some(Self { head: head | CASE_BITS, tail: tail | CASE_BITS })
+        Some(Self { head, tail })
+    }
+
+    /// `self` has only lowercase letters and underscores, of which only the letters have bit 5.
+    #[inline(always)]
+    fn matches_name(self, name: Self) -> bool {
+        name.head | (self.head & CASE_BITS) == self.head
+            && name.tail | (self.tail & CASE_BITS) == self.tail
     }
 
     #[inline(always)]
     const fn get_bucket(self) -> usize {
-        let hash = (self.head ^ self.tail.rotate_left(29)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let (head, tail) = (self.head | CASE_BITS, self.tail | CASE_BITS);
+        let hash = (head ^ tail.rotate_left(29)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         (hash >> (u64::BITS - BUCKET_COUNT.ilog2())) as usize
     }
 }
@@ -66,10 +74,7 @@ pub fn find_command(name: &[u8]) -> Option<&'static Command> {
     let mut bucket = packed.get_bucket();
     loop {
         let (candidate, command) = BUCKETS[bucket]?;
-        if candidate.head == packed.head
-            && candidate.tail == packed.tail
-            && command.name.len() == name.len()
-        {
+        if candidate.matches_name(packed) && command.name.len() == name.len() {
             return Some(command);
         }
         bucket = (bucket + 1) % BUCKET_COUNT;

@@ -62,6 +62,20 @@ define_commands! {
         IncrByFloat  "incrbyfloat"   3, Write,  Write,      First, FAST | GROWS;
         DelIfEq      "delifeq"       3, Write,  Write,      First, FAST;
     }
+    "bitmap" {
+        GetBit       "getbit"        3, Read,   Read,       First, FAST;
+        BitCount     "bitcount"     -2, Read,   Read,       First, 0;
+        BitPos       "bitpos"       -3, Read,   Read,       First, 0;
+        BitFieldRo   "bitfield_ro"  -2, Read,   Read,       First, FAST | RETURNS_DATA;
+        SetBit       "setbit"        4, Write,  Write,      First, GROWS;
+        BitField     "bitfield"     -2, Write,  Write,      First, GROWS;
+        BitOp        "bitop"        -4, Write,  Write,      FromSecond, GROWS;
+    }
+    "hyperloglog" {
+        PfCount      "pfcount"      -2, Read,   Read,       All,   0;
+        PfAdd        "pfadd"        -2, Write,  Write,      First, FAST | GROWS;
+        PfMerge      "pfmerge"      -2, Write,  Write,      All,   GROWS;
+    }
     "hash" {
         HGet         "hget"          3, Read,   Read,       First, FAST | RETURNS_DATA;
         HMGet        "hmget"        -3, Read,   Read,       First, FAST | RETURNS_DATA;
@@ -69,6 +83,7 @@ define_commands! {
         HKeys        "hkeys"         2, Read,   Read,       First, RETURNS_DATA;
         HVals        "hvals"         2, Read,   Read,       First, RETURNS_DATA;
         HScan        "hscan"        -3, Read,   Read,       First, RETURNS_DATA;
+        HRandField   "hrandfield"   -2, Read,   Read,       First, RETURNS_DATA;
         HExists      "hexists"       3, Read,   Read,       First, FAST;
         HLen         "hlen"          2, Read,   Read,       First, FAST;
         HStrLen      "hstrlen"       3, Read,   Read,       First, FAST;
@@ -178,6 +193,9 @@ define_commands! {
         ExpireAt     "expireat"     -3, Write,  Write,      First, FAST;
         PExpireAt    "pexpireat"    -3, Write,  Write,      First, FAST;
         Persist      "persist"       2, Write,  Write,      First, FAST;
+        Rename       "rename"        3, Write,  Write,      FirstTwo, 0;
+        RenameNx     "renamenx"      3, Write,  Write,      FirstTwo, FAST;
+        Copy         "copy"         -3, Write,  Write,      FirstTwo, GROWS;
         Scan         "scan"         -2, Server, Read,       None,  0;
         DbSize       "dbsize"        1, Server, Read,       None,  FAST;
         FlushAll     "flushall"     -1, Server, Admin,      None,  0;

@@ -11,6 +11,7 @@ use crate::error::FormatError;
 use crate::hash::{HashEditor, HashEntry, HashView};
 use crate::paged::ValueUpdate;
 use crate::record::{MAX_VALUE_BYTES, Record, RecordHeader, RecordKind, RecordRef};
+use crate::string_editor::apply_string_changes;
 
 const TRUNCATED: FormatError = FormatError::Truncated("edit");
 const FIXED_BYTES: usize = 20;
@@ -27,7 +28,7 @@ pub struct Edit<'a> {
     pub changes: &'a [u8],
 }
 
-/// The changes that one command has made to a hash or collection.
+/// The changes that one command has made to a value.
 pub trait Editor {
     /// Appends them for an [`Edit`], once their result is created. Returns false instead if they
     /// exceed `max_bytes`.
@@ -70,8 +71,10 @@ fn apply_changes<'a>(
             }
         }
         return editor.create_update();
+    } else if base.get_kind() == RecordKind::String {
+        return apply_string_changes(base.get_value(), edits);
     } else if !base.get_kind().is_collection() {
-        return Err(FormatError::Malformed("edit without a hash or collection"));
+        return Err(FormatError::Malformed("edit without a value"));
     }
     let mut value = CollectionView::from_record(base)?.to_paged()?;
     edits.try_for_each(|changes| value.apply_changes(changes))?;

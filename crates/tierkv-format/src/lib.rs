@@ -25,6 +25,7 @@ pub mod request;
 pub mod run_index;
 pub mod segment;
 pub mod stream;
+pub mod string_editor;
 pub mod tree_manifest;
 
 pub use checksum::compute_checksum;

@@ -26,7 +26,8 @@ pub struct Workload {
     pub max_pipeline_length: usize,
     /// The probability of a `MULTI` block in place of a single command.
     pub transaction_probability: f64,
-    /// The commands are those of sorted sets, sets and lists, instead of strings and hashes.
+    /// The commands are those of sorted sets, sets, lists and HyperLogLogs, instead of strings and hashes.
+    /// So no command returns the bytes of a HyperLogLog, whose cached count differs.
     pub uses_collections: bool,
 }
 
@@ -124,7 +125,8 @@ impl Generator {
         let is_selected = |command: &&tierkv_commands::Command| {
             command.kind != CommandKind::Server
                 && (command.group == "keyspace"
-                    || command.is_for_collections() == workload.uses_collections)
+                    || (command.is_for_collections() || command.group == "hyperloglog")
+                        == workload.uses_collections)
         };
         let mut commands: Vec<_> = COMMANDS.iter().filter(is_selected).collect();
         // Extra weight keeps the keys populated and exposes their state.
@@ -163,6 +165,9 @@ impl Generator {
         };
         for placeholder in template.split_whitespace() {
             self.push_operands(placeholder, command, &mut arguments);
+        }
+        if command.id == CommandId::BitOp {
+            arguments.insert(1, self.operands.choose_word("AND and OR XOR xor NOT x").into());
         }
         if self.operands.random.random_bool(0.08) {
             self.mutate_arguments(command, &mut arguments);
@@ -203,6 +208,20 @@ impl Generator {
             "unix_seconds" => operands.generate_time(false, true),
             "unix_milliseconds" => operands.generate_time(false, false),
             "wide_field" => operands.random.random_range(0..900_u32).to_le_bytes().to_vec(),
+            "bit" => operands.choose_word("0 0 0 0 1 1 1 1 1 2 -1 x").into(),
+            "bit_offset" => operands.generate_bit_offset(),
+            "bit_index" if count == 1 => operands.generate_integer(),
+            "bit_index" => (operands.random.random_range(-200..200) / (count * count - 3) as i64)
+                .to_string()
+                .into(),
+            "bit_unit" => operands.choose_word("BIT BIT bit BYTE x").into(),
+            "bit_type" => operands.generate_bit_field_type(),
+            // Valkey saturates a signed field upwards if the operand is near -2^63.
+            "bit_number" => (operands.random.random::<i64>()
+                >> operands.random.random_range(1..64))
+            .to_string()
+            .into(),
+            "overflow_mode" => operands.choose_word("WRAP SAT sat FAIL fail x").into(),
             "member" => operands.generate_member(),
             "score" => operands.generate_score(),
             "rank" => operands.random.random_range(0..300).to_string().into(),
@@ -288,6 +307,10 @@ impl Generator {
         match id {
             HGetAll => Comparison::Unordered { width: 2 },
             HKeys | HVals => Comparison::Unordered { width: 1 },
+            HRandField if arguments.get(2).is_some_and(|count| count == b"9999") => {
+                Comparison::Unordered { width: 1 }
+            }
+            HRandField => Comparison::Shape,
             HScan => {
                 let width =
                     if arguments.iter().any(|argument| argument == b"NOVALUES") { 1 } else { 2 };
@@ -314,6 +337,19 @@ fn get_template(id: CommandId) -> &'static str {
     use CommandId::*;
     match id {
         MGet | Exists | Touch | Del | Unlink => "keys",
+        PfCount | PfMerge | BitOp => "keys | key",
+        PfAdd => "| members | new_members | value float | scored_members | field_pairs",
+        Rename | RenameNx => "key",
+        Copy => "key | key REPLACE | key db 0 replace | key DB x | key DB -1 | key unknown",
+        GetBit => "bit_offset",
+        SetBit => "bit_offset bit",
+        BitCount => "| bit_index | bit_index bit_index | bit_index bit_index bit_unit",
+        BitPos => {
+            "bit | bit bit_index | bit bit_index bit_index | bit bit_index bit_index bit_unit"
+        }
+        BitField => "options options | OVERFLOW overflow_mode options options",
+        BitFieldRo => "get bit_type bit_offset | options",
+        HRandField => "| count | count WITHVALUES | 9999 | 9999 withvalues",
         GetRange | Substr => "integer integer",
         Set => "value options",
         SetNx | GetSet | Append | DelIfEq => "value",
@@ -352,6 +388,7 @@ fn get_option_names(id: CommandId) -> &'static str {
         CommandId::Set => "NX xx GET IFEQ KEEPTTL EX PX EXAT PXAT",
         CommandId::HSetEx => "NX xx FNX FXX KEEPTTL EX PX EXAT PXAT",
         CommandId::GetEx | CommandId::HGetEx => "persist EX PX EXAT PXAT",
+        CommandId::BitField | CommandId::BitFieldRo => "get get SET SET INCRBY INCRBY OVERFLOW",
         CommandId::HScan => "MATCH MATCH MATCH NOVALUES",
         _ if COMMANDS[id as usize].is_for_collections() => collections::get_option_names(id),
         _ => "NX XX gt LT",
@@ -364,6 +401,9 @@ fn get_option_template(option: &str) -> &'static str {
         "PX" => "milliseconds",
         "EXAT" => "unix_seconds",
         "PXAT" => "unix_milliseconds",
+        "get" => "bit_type bit_offset",
+        "SET" | "INCRBY" => "bit_type bit_offset bit_number",
+        "OVERFLOW" => "overflow_mode",
         "IFEQ" => "value",
         "MATCH" => "pattern",
         // In Valkey the meaning of a negative offset depends on the size of the sorted set.

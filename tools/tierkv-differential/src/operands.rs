@@ -25,7 +25,7 @@ pub(super) struct Operands {
 }
 
 impl Operands {
-    pub const KEY_COUNT: usize = 6;
+    pub const KEY_COUNT: usize = 8;
 
     pub fn new(seed: u64) -> Self {
         let allows_relative_times = seed.is_multiple_of(2);
@@ -48,14 +48,15 @@ impl Operands {
         [format!("{{differential:{}}}\0\r\n{index}", self.seed).as_bytes(), b"\xff"].concat()
     }
 
-    /// Half of the keys are mostly hashes and the others mostly strings.
+    /// Each key mostly has one type in a workload.
     pub fn generate_key(&mut self, group: &str) -> Vec<u8> {
         let indexes = match group {
-            "string" if self.random.random_bool(0.97) => 0..Self::KEY_COUNT / 2,
-            "hash" if self.random.random_bool(0.97) => Self::KEY_COUNT / 2..Self::KEY_COUNT,
+            "string" | "bitmap" if self.random.random_bool(0.97) => 0..3,
+            "hash" if self.random.random_bool(0.97) => 3..6,
             "sortedset" if self.random.random_bool(0.95) => 0..2,
             "set" if self.random.random_bool(0.99) => 2..4,
             "list" if self.random.random_bool(0.99) => 4..6,
+            "hyperloglog" if self.random.random_bool(0.97) => 6..8,
             _ => 0..Self::KEY_COUNT,
         };
         let index = self.random.random_range(indexes);
@@ -130,6 +131,20 @@ impl Operands {
         match self.choose_word("( ( ( [ [ [ - - + + a") {
             prefix @ ("(" | "[") => [prefix.into(), self.generate_member()].concat(),
             word => word.into(),
+        }
+    }
+
+    pub fn generate_bit_offset(&mut self) -> Vec<u8> {
+        match self.random.random_range(0..10) {
+            0 => self.choose_word("#0 #1 #7 #-1 # -1 x 9000 600000 4294967296").into(),
+            _ => self.random.random_range(0..200).to_string().into(),
+        }
+    }
+
+    pub fn generate_bit_field_type(&mut self) -> Vec<u8> {
+        match self.choose_word("i i i u u u edge") {
+            "edge" => self.choose_word("i64 i64 u63 i1 u1 u64 i65 i0 I8 U8 u x").into(),
+            prefix => format!("{prefix}{}", self.random.random_range(1..64)).into(),
         }
     }
 

@@ -14,12 +14,15 @@ READ_COMMANDS = {
     *("SCARD", "SISMEMBER", "SMISMEMBER", "SMEMBERS", "SRANDMEMBER"),
     *("SSCAN", "SUNION", "SINTER", "SDIFF", "SINTERCARD"),
     *("LLEN", "LINDEX", "LRANGE", "LPOS", "TOUCH"),
+    *("GETBIT", "BITCOUNT", "BITPOS", "BITFIELD_RO", "PFCOUNT", "HRANDFIELD"),
 }
 _KEY_RANGES = {
     **dict.fromkeys(["DEL", "UNLINK", "ERASE"], slice(1, None)),
-    **dict.fromkeys(["SUNIONSTORE", "SINTERSTORE", "SDIFFSTORE"], slice(1, None)),
+    **dict.fromkeys(["SUNIONSTORE", "SINTERSTORE", "SDIFFSTORE", "PFMERGE"], slice(1, None)),
     **dict.fromkeys(["MSET", "MSETNX"], slice(1, None, 2)),
     **dict.fromkeys(["SMOVE", "LMOVE", "RPOPLPUSH", "ZRANGESTORE"], slice(1, 3)),
+    **dict.fromkeys(["RENAME", "RENAMENX", "COPY"], slice(1, 3)),
+    "BITOP": slice(2, None),
 }
 # The index of the argument that counts the keys behind it. Any argument before it is a key too.
 _KEY_COUNT_INDEXES = {"LMPOP": 1, "ZMPOP": 1, "ZUNIONSTORE": 2, "ZINTERSTORE": 2, "ZDIFFSTORE": 2}

@@ -5,12 +5,12 @@ use tierkv_commands::{Arguments, CommandId, find_command};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum WriteKind {
     Store,
-    /// Adds to a number. Increments commute, so one does not supersede another.
+    /// Adds to a number or a HyperLogLog. Increments commute, so one does not supersede another.
     Increment,
     Delete,
     /// Sets an expiry time, which can shorten or extend the life of data.
     Expiry,
-    /// A transaction that stores data, and has commands of several kinds.
+    /// `RENAME`, or a transaction that stores data and has commands of several kinds.
     Mixed,
 }
 
@@ -27,8 +27,16 @@ impl WriteKind {
             Incr | Decr | IncrBy | DecrBy | IncrByFloat | HIncrBy | HIncrByFloat | ZIncrBy => {
                 Self::Increment
             }
+            PfAdd => Self::Increment,
+            Rename | RenameNx => Self::Mixed,
             _ => Self::Store,
         }
+    }
+
+    /// Returns whether a single command of this kind deletes data.
+    #[inline]
+    pub fn is_deleting_command(self) -> bool {
+        matches!(self, Self::Delete | Self::Mixed)
     }
 
     /// Returns the kind of a request, or of the command that it wraps in `ONCE`.

@@ -9,6 +9,8 @@ pub(super) const TOO_MUCH_WORK: &str = "the transaction processes too much store
 const FIELD_SCAN_FACTOR: u64 = 8;
 /// The same for sorting the members of a collection, or looking each one up.
 const COMBINATION_FACTOR: u64 = 32;
+/// The work of visiting all registers of a HyperLogLog, however short its encoding is.
+const SKETCH_WORK_BYTES: u64 = 128 << 10;
 
 /// Returns the work of `command` on a row of `row_bytes`, as a number of copied bytes.
 pub(super) fn estimate_work_bytes(
@@ -27,6 +29,11 @@ pub(super) fn estimate_work_bytes(
         ZUnion | ZInter | ZDiff | ZInterCard | ZUnionStore | ZInterStore | ZDiffStore
         | ZRangeStore | SUnion | SInter | SDiff | SInterCard | SUnionStore | SInterStore
         | SDiffStore => COMBINATION_FACTOR,
+        BitCount | BitPos => 1,
+        // Each source is padded to the longest.
+        BitOp => arguments.skip(3).len() as u64,
+        PfCount | PfMerge => return arguments.skip(1).len() as u64 * SKETCH_WORK_BYTES,
+        PfAdd => COMBINATION_FACTOR,
         // The others take time in proportion to their arguments, their reply or the members that they remove.
         _ if command.is_for_collections() => 0,
         _ => command.is_write().into(),

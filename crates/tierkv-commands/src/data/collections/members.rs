@@ -133,6 +133,29 @@ pub(super) fn choose_entries<'a>(
     indexes.into_iter().flat_map(|index| collection.iter_range(index..index + 1)).collect()
 }
 
+/// Parses `key count [option]`. Returns whether elements may repeat, their count, and whether `option` is present.
+pub(crate) fn parse_random_count(
+    arguments: Arguments<'_>,
+    option: &[u8],
+) -> CommandResult<(bool, usize, bool)> {
+    let ((may_repeat, count), has_option) =
+        (parse_signed_count(arguments.get(2))?, arguments.len() > 3);
+    if arguments.len() > 4 || (has_option && !arguments.get(3).eq_ignore_ascii_case(option)) {
+        return Err(CommandError::Syntax);
+    } else if has_option && count > i64::MAX as usize / 2 {
+        return Err(CommandError::Other("value is out of range"));
+    }
+    Ok((may_repeat, count, has_option))
+}
+
+/// Refuses a `count` of elements that would exceed the reply limit even if all were empty.
+pub(crate) fn check_element_count(count: usize, writer: &ReplyWriter<'_>) -> CommandResult {
+    if count > writer.get_max_reply_bytes() / MIN_ELEMENT_BYTES {
+        return Err(CommandError::ReplyTooLarge(writer.get_max_reply_bytes() as u32));
+    }
+    Ok(())
+}
+
 /// `SRANDMEMBER`, `ZRANDMEMBER`
 pub(super) fn get_random_members(
     context: &ReadContext<'_>,
@@ -147,22 +170,14 @@ pub(super) fn get_random_members(
     } else if kind == RecordKind::Set && arguments.len() > 3 {
         return Err(CommandError::Syntax);
     }
-    let ((may_repeat, count), has_scores) =
-        (parse_signed_count(arguments.get(2))?, arguments.len() > 3);
-    if arguments.len() > 4 || (has_scores && !arguments.get(3).eq_ignore_ascii_case(b"withscores"))
-    {
-        return Err(CommandError::Syntax);
-    } else if has_scores && count > i64::MAX as usize / 2 {
-        return Err(CommandError::Other("value is out of range"));
-    }
+    let (may_repeat, count, has_scores) = parse_random_count(arguments, b"withscores")?;
     let collection = context.get_collection(kind)?;
     let member_count = collection.get_member_count();
     if !may_repeat || member_count == 0 {
         let entries = choose_entries(&collection, count, now_ms)?;
         return write_entry_array(writer, entries.into_iter().map(Ok), has_scores);
-    } else if count > writer.get_max_reply_bytes() / MIN_ELEMENT_BYTES {
-        return Err(CommandError::ReplyTooLarge(writer.get_max_reply_bytes() as u32));
     }
+    check_element_count(count, writer)?;
     let mut generator = create_generator(now_ms);
     let entries = (0..count).map(|_| {
         let entry = collection.get_entry(generator.random_range(0..member_count))?;

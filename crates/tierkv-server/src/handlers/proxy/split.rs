@@ -72,7 +72,7 @@ pub(super) fn split_command(command: &Command, arguments: Arguments<'_>) -> (Par
 pub(super) fn is_divisible(command: &Command, arguments: Arguments<'_>) -> bool {
     match command.id {
         CommandId::MSet => arguments.len() % 2 == 1,
-        CommandId::Watch => false,
+        CommandId::Watch | CommandId::PfCount | CommandId::PfMerge => false,
         _ => command.keys == KeyRange::All && !command.is_for_collections(),
     }
 }

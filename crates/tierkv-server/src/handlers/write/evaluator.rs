@@ -52,6 +52,11 @@ impl Step {
             run_unblock(arguments, keyspace.hasher, keyspace.transaction, writer);
         } else if self.command.kind == CommandKind::Server {
             self.run_stateless(now_ms, writer);
+        } else if self.command.is_move() {
+            // Dropping only the write to the destination would lose the source.
+            let policy = keyspace.transaction.set_block_policy(BlockPolicy::Refuse);
+            execute(self.command, arguments, keyspace, writer);
+            keyspace.transaction.set_block_policy(policy);
         } else {
             execute(self.command, arguments, keyspace, writer);
         }
