@@ -10,7 +10,7 @@ from tierkv import IndeterminateError, create_request_id
 
 RETRY_TIMEOUT_SECONDS = 30
 # GLIDE raises `RequestError` for its own failures too, so only these replies end the attempts.
-FINAL_REPLY = re.compile(r"\b(ResponseError|WRONGTYPE|CrossSlot|ERASED|LOSTDELETES)\b")
+FINAL_REPLY = re.compile(r"\b(ResponseError|WRONGTYPE|INVALIDOBJ|CrossSlot|ERASED|LOSTDELETES)\b")
 # A denial depends on the user or the node, so it says nothing about an earlier attempt.
 DENIAL = re.compile(
     r"\b(NOPERM|PermissionDenied)\b"

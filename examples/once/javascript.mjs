@@ -9,7 +9,7 @@ const RETRY_TIMEOUT_MS = 30_000;
 const TRANSIENT_REPLY =
   /^(INDETERMINATE|UNAVAILABLE|OOM|TRYAGAIN|MOVED|ERR max number of clients) /;
 // Any other refusal, such as NOAUTH or CORRUPT, says nothing about an earlier attempt.
-const FINAL_REPLY = /^(ERR|WRONGTYPE|CROSSSLOT|ERASED|LOSTDELETES) /;
+const FINAL_REPLY = /^(ERR|WRONGTYPE|INVALIDOBJ|CROSSSLOT|ERASED|LOSTDELETES) /;
 // Nor do these, which depend on the node.
 const NODE_REFUSAL =
   /^ERR (max number|Protocol error|internal error|unknown command|a write of|the direct port)/;

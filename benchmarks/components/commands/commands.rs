@@ -136,7 +136,33 @@ fn measure_valkey(name: &str, setup: Vec<Vec<u8>>, generate_request: impl FnMut(
     println!("{:<52}{time_ns:>10.1} ns", format!("Valkey: {name}"));
 }
 
+/// Each request runs on the same record, so every `PFADD` of a new element changes it.
+fn measure_string_edits() {
+    let parse_request = |line: &str| {
+        let mut words = line.split(' ');
+        build_request(words.next().unwrap(), words.map(Vec::from))
+    };
+    let create_sketch =
+        |count| build_request("PFADD", (0..count).map(|index| format!("{index}").into()));
+    let sketch_commands = ["PFADD 0", "PFADD a-new-element", "PFCOUNT"];
+    let bitmap_commands = ["SETBIT 5 0", "SETBIT 5 1", "BITCOUNT"];
+    for (name, setup, lines) in [
+        ("20 elements", create_sketch(20), sketch_commands),
+        ("1500 elements", create_sketch(1500), sketch_commands),
+        ("5000 elements", create_sketch(5000), sketch_commands),
+        ("1 KB", parse_request("SETBIT 8000 1"), bitmap_commands),
+        ("100 KB", parse_request("SETBIT 800000 1"), bitmap_commands),
+        ("1 MB", parse_request("SETBIT 8000000 1"), bitmap_commands),
+    ] {
+        let record = [create_record(setup.iter().collect())];
+        for line in lines {
+            measure_command(&format!("{line}, {name}"), &record, || parse_request(line));
+        }
+    }
+}
+
 fn main() {
+    measure_string_edits();
     let random = &mut StdRng::seed_from_u64(1);
     let generate_get = || build_request("GET", []);
     measure_requests("GET: parse", generate_get, |_, arguments, _| _ = black_box(arguments));

@@ -171,7 +171,7 @@ impl WriteContext<'_> {
         if editor.has_changes() {
             self.update_string(old, editor.get_value())?;
             // Edits of strings belong to the same stored feature as collections.
-            if self.keyspace.allows_collections() {
+            if old.is_present() && self.keyspace.allows_collections() {
                 self.keyspace.record_edit(self.arguments.get(1), Some(editor));
             }
         }

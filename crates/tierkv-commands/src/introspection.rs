@@ -174,6 +174,7 @@ fn get_routing_tips(id: CommandId) -> &'static [&'static str] {
         MGet => &["request_policy:multi_shard"],
         MSet => &["request_policy:multi_shard", "response_policy:all_succeeded"],
         Del | Unlink | Exists | Touch => &["request_policy:multi_shard", "response_policy:agg_sum"],
+        Keys => &["request_policy:all_shards"],
         DbSize => &["request_policy:all_shards", "response_policy:agg_sum"],
         FlushAll | FlushDb | Ping => {
             &["request_policy:all_shards", "response_policy:all_succeeded"]

@@ -33,6 +33,11 @@ impl ScanOptions {
         Self::parse_options(parse_cursor(arguments.get(1))?, arguments.skip(2), CommandId::Scan)
     }
 
+    /// Returns the options with which `KEYS` scans.
+    pub fn from_pattern(pattern: &[u8]) -> Result<Self, CommandError> {
+        Ok(Self { pattern: Some(GlobPattern::compile(pattern)?), ..Self::default() })
+    }
+
     pub(crate) fn parse_options(
         cursor: u64,
         arguments: Arguments<'_>,

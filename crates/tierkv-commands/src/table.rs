@@ -197,6 +197,7 @@ define_commands! {
         RenameNx     "renamenx"      3, Write,  Write,      FirstTwo, FAST;
         Copy         "copy"         -3, Write,  Write,      FirstTwo, GROWS;
         Scan         "scan"         -2, Server, Read,       None,  0;
+        Keys         "keys"          2, Server, Read,       None,  0;
         DbSize       "dbsize"        1, Server, Read,       None,  FAST;
         FlushAll     "flushall"     -1, Server, Admin,      None,  0;
         FlushDb      "flushdb"      -1, Server, Admin,      None,  0;

@@ -163,3 +163,19 @@ fn hash_scan_returns_every_stable_field_despite_changes() {
     assert_eq!(fields.len(), 2000);
     assert!((350..450).contains(&page_count), "{page_count} pages");
 }
+
+#[test]
+fn random_fields_cover_the_hash_and_repeat_only_for_a_negative_count() {
+    let mut session = Session::new(Protocol::Resp2);
+    session.run_line("HSET h a 1 b 2 c 3 d 4");
+    for (suffix, may_repeat) in [("", false), (" 3", false), (" -3", true), (" -5", true)] {
+        let (mut seen_fields, mut has_repeat) = (BTreeSet::new(), false);
+        for _ in 0..100 {
+            let reply = session.run_line(&format!("HRANDFIELD h{suffix}"));
+            let fields = BTreeSet::from_iter(reply.chars().filter(char::is_ascii_lowercase));
+            has_repeat |= fields.len() < reply.matches('$').count();
+            seen_fields.extend(fields);
+        }
+        assert_eq!((&*String::from_iter(seen_fields), has_repeat), ("abcd", may_repeat));
+    }
+}

@@ -2,6 +2,7 @@
 
 mod data_commands;
 mod glob;
+mod hyperloglog;
 mod parser;
 mod replies;
 mod session;

@@ -29,7 +29,7 @@ impl Session {
         )))
     }
 
-    /// Refuses `SCAN` or `DBSIZE` if another node runs. A cluster client combines the replies of the
+    /// Refuses `SCAN`, `KEYS` or `DBSIZE` if another node runs. A cluster client combines the replies of the
     /// nodes in its slot map, which can be stale.
     pub(super) fn require_single_node(&self) -> HandlerResult<()> {
         let server = &self.worker.server;
@@ -37,8 +37,8 @@ impl Session {
             return Ok(());
         }
         Err(Refusal::Formatted(format!(
-            "ERR the direct port refuses SCAN and DBSIZE in a cluster of several nodes; use the \
-             endpoint at {}, or the shard port",
+            "ERR the direct port refuses SCAN, KEYS and DBSIZE in a cluster of several nodes; use \
+             the endpoint at {}, or the shard port",
             server.config.endpoint_address
         )))
     }

@@ -71,7 +71,7 @@ impl Session {
             user.drop_erased_writes = command.drop_erased_writes;
         }
         match (request.command.id, command.watch_id) {
-            (CommandId::Scan | CommandId::DbSize, _) => {
+            (CommandId::Scan | CommandId::DbSize | CommandId::Keys, _) => {
                 self.start_namespace_command(request, command.slot as u16)
             }
             (CommandId::Watch, Some(watch_id)) => {

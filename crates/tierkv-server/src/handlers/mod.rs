@@ -256,7 +256,7 @@ impl Session {
             CommandId::Watch => self.start_guarded_watch(request, Self::watch_keys),
             CommandId::Wait | CommandId::WaitAof => self.start_wait(request),
             CommandId::Scan => self.start_scan(request),
-            CommandId::DbSize => self.start_key_count(request),
+            CommandId::DbSize | CommandId::Keys => self.start_full_scan(request),
             CommandId::FlushAll | CommandId::FlushDb => self.start_flush(request),
             CommandId::Tierkv => self.start_tierkv_command(request),
             CommandId::Config => self.start_config_command(request),

@@ -42,6 +42,11 @@ async fn abandoned_write_never_follows_a_later_write_to_its_key() {
         (&["DEL key", "SET key old"], "DEL key", "$null"),
         (&["MSET {key}2 old key old"], "DEL key", "$null"),
         (&["ONCE key id SET key old"], "DEL key", "$null"),
+        (&["RENAME key {key}2"], "SET key new", "$new"),
+        (&["SET key old"], "RENAME key {key}2", "$null"),
+        (&["PFADD key old"], "RENAME key {key}2", "$null"),
+        (&["SETBIT key 1 1"], "DEL key", "$null"),
+        (&["BITOP NOT key {key}2"], "SET key new", "$new"),
         (&["MULTI", "SET {blocker} old", "EXEC"], "DEL {blocker}", "$null"),
     ] {
         let node =

@@ -22,25 +22,25 @@ use crate::client::Client;
 use crate::harness::{Deployment, Node, start_single_node, wait_until};
 
 /// Returns `command`, followed by `template` for each number, which replaces `#`.
-fn repeat_operands(command: &str, template: &str, numbers: std::ops::Range<usize>) -> String {
+pub fn repeat_operands(command: &str, template: &str, numbers: std::ops::Range<usize>) -> String {
     numbers.fold(command.into(), |text, number| {
         text + " " + &template.replace('#', &number.to_string())
     })
 }
 
-async fn run_transaction(client: &mut Client, commands: &[&str]) -> String {
+pub async fn run_transaction(client: &mut Client, commands: &[&str]) -> String {
     client.run_pipeline(&[&["MULTI"], commands, &["EXEC"]].concat()).await.pop().unwrap()
 }
 
-fn create_deployment() -> Deployment {
+pub fn create_deployment() -> Deployment {
     Deployment { namespace_count: 1, ..Deployment::default() }
 }
 
-async fn flush_memtable(node: &Node) {
+pub async fn flush_memtable(node: &Node) {
     node.cluster.list_owned_namespaces()[0].flush_memtable().await.unwrap();
 }
 
-fn run_on_model(model: &mut MemoryKeyspace, command: &str) -> String {
+pub fn run_on_model(model: &mut MemoryKeyspace, command: &str) -> String {
     let (arguments, mut output) = (OwnedArguments::from_iter(command.split(' ')), Vec::new());
     let mut writer = ReplyWriter::new(&mut output, Protocol::Resp2);
     execute(resolve_command(arguments.view()).unwrap(), arguments.view(), model, &mut writer);
@@ -71,7 +71,7 @@ fn expand_command(template: &str, random: &mut StdRng) -> String {
     repeat_operands(&command, repeated, start..start + if repeated.is_empty() { 0 } else { count })
 }
 
-async fn take_owner(nodes: &mut Vec<Node>) -> Node {
+pub async fn take_owner(nodes: &mut Vec<Node>) -> Node {
     let is_owner = |node: &Node| !node.cluster.list_owned_namespaces().is_empty();
     wait_until(|| nodes.iter().any(is_owner)).await;
     nodes.remove(nodes.iter().position(is_owner).unwrap())

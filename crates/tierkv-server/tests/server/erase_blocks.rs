@@ -114,6 +114,8 @@ async fn del_and_unlink_erase_the_keys_with_a_prefix() {
         ("SET card:1 1", "-ERASED"),
         ("SET other:{1} 1", "+OK"),
         ("SET user:2 1", "+OK"),
+        ("RENAME user:2 {user:2}new", "+OK"),
+        ("SET user:2 1", "+OK"),
     ];
     node.connect_to_port(Port::Proxy).check_steps(false, &steps).await;
 }
@@ -134,6 +136,11 @@ async fn drop_erased_writes_applies_to_its_user_through_every_node() {
             ("HSET k f 1 g 2", ":2"),
             ("ONCE k id INCR k", ":1"),
             ("MSET k 1 {k}a 1", "+OK"),
+            ("RENAME {k}a k", "-ERASED"),
+            ("ONCE k move RENAMENX {k}a k", "-ERASED"),
+            ("RPUSH {k}list m", ":1"),
+            ("RPOPLPUSH {k}list k", "-ERASED"),
+            ("DEL {k}list", ":1"),
             ("EXISTS k", ":0"),
             ("DEL {k}a", ":1"),
             ("TIERKV UNBLOCK k", "-NOPERM"),

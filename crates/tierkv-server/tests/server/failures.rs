@@ -63,7 +63,14 @@ async fn unreadable_segments_give_errors_and_erase_still_works() {
     for object_key in deployment.backend.list_keys("/table/") {
         deployment.backend.remove_object(&object_key);
     }
-    client.check_pipeline(&[("GET key", "-CORRUPT"), ("DBSIZE", "-CORRUPT")]).await;
+    client
+        .check_pipeline(&[
+            ("GET key", "-CORRUPT"),
+            ("DBSIZE", "-CORRUPT"),
+            ("KEYS *", "-CORRUPT"),
+            ("RENAME key {key}2", "-CORRUPT"),
+        ])
+        .await;
     let replies = client.run_pipeline(&["ERASE key", "GET key"]).await;
     assert!(replies[0].starts_with('$') && replies[1] == "$null", "{replies:?}");
 }

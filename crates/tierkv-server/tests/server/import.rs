@@ -67,6 +67,27 @@ async fn every_key_deletion_drops_the_row_of_an_earlier_source() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn source_of_rename_and_empty_result_of_bitop_count_as_deleted() {
+    let node = start_single_node(ServerConfig::default()).await;
+    let mut client = node.connect();
+    let source_ms = wait_for_source_time(&mut client).await;
+    let steps = [
+        ("MSET {k}a 1 {k}b 2", "+OK"),
+        ("RENAME {k}a {k}b", "+OK"),
+        ("COPY {k}b {k}c", ":1"),
+        ("RENAMENX {k}c {k}b", ":0"),
+        ("RENAME {k}c {k}c", "+OK"),
+        ("BITOP OR {k}d {k}a", ":0"),
+    ];
+    client.check_pipeline(&steps).await;
+    for (name, expected) in [("a", ":-1"), ("b", ":0"), ("c", ":0"), ("d", ":-1")] {
+        client
+            .check_pipeline(&[(&format!("IMPORT {{k}}{name} {source_ms} STRING v"), expected)])
+            .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn every_field_deletion_drops_the_field_of_an_earlier_source() {
     let deletions = [
         "HDEL K a",
@@ -353,6 +374,11 @@ async fn row_of_a_tracked_import_changes_no_data_of_a_key_that_was_written_since
         let steps = [
             ("SET queued 1", "+OK"),
             ("IMPORT queued 0 JOB 7 STRING 2", ":-4"),
+            ("COPY queued {queued}copy", ":1"),
+            ("RENAME {queued}copy {queued}renamed", "+OK"),
+            ("IMPORT {queued}renamed 0 JOB 7 STRING 2", ":-4"),
+            ("BITOP NOT {queued}bits {queued}renamed", ":1"),
+            ("IMPORT {queued}bits 0 JOB 7 STRING 2", ":-4"),
             ("IMPORT early 0 JOB 7 STRING 2", ":-4"),
             ("IMPORT early 0 JOB 7 PXAT 1 STRING 2", ":-3"),
             ("IMPORT expiring 0 JOB 7 REPLACE a 1", ":-4"),

@@ -76,6 +76,38 @@ async fn shard_port_lists_and_counts_each_key_once_around_a_join_and_a_stop() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn keys_lists_each_live_match_once_or_fails() {
+    let mut deployment = create_deployment();
+    deployment.server_config.client_buffer_bytes = 64 << 20;
+    let nodes: [_; 2] = deployment.start_nodes().await;
+    let expected = write_keys(&nodes).await;
+    let mut client = nodes[0].connect_to_port(Port::Proxy);
+    client.run_pipeline(&["DEL key:000", "PEXPIRE key:001 1", "SADD set m"]).await;
+    let added = add_node(&deployment, &nodes).await;
+    let long_pattern = format!("KEYS {}", "?".repeat(2000));
+    for port in [Port::Proxy, Port::Shard] {
+        let mut client = added.connect_to_port(port);
+        let reply = client.call("KEYS key:*").await;
+        let mut keys = Vec::from_iter(reply[3..reply.len() - 1].split(" $"));
+        keys.sort_unstable();
+        assert_eq!(keys, expected[2..]);
+        let steps = [
+            ("KEYS s[a-e]?", "*[$set]"),
+            ("SET new 1", "+OK"),
+            ("KEYS new", "*[$new]"),
+            ("DEL new", ":1"),
+            ("KEYS new", "*[]"),
+            (&long_pattern, "-ERR pattern exceeds"),
+        ];
+        client.check_pipeline(&steps).await;
+    }
+    for index in 0..=(32 << 20) / deployment.namespace_count as usize / 60_000 {
+        assert_eq!(client.call(&format!("SET {{tag}}{index:060000} 1")).await, "+OK");
+    }
+    client.check_pipeline(&[("KEYS *", "-ERR the matching keys"), ("KEYS set", "*[$set]")]).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn scan_continues_in_a_namespace_that_has_moved_and_omits_its_deleted_keys() {
     let deployment = create_deployment();
     let nodes: [_; 1] = deployment.start_nodes().await;
@@ -136,7 +168,11 @@ async fn scan_fails_if_it_cannot_reach_an_owner() {
             let mut client = node.connect_to_port(port);
             assert!(client.call("CLUSTER SLOTS").await.starts_with("*[*[:0 :16383 "));
             client
-                .check_pipeline(&[("DBSIZE", "-UNAVAILABLE"), ("FLUSHALL", "-UNAVAILABLE")])
+                .check_pipeline(&[
+                    ("DBSIZE", "-UNAVAILABLE"),
+                    ("KEYS *", "-UNAVAILABLE"),
+                    ("FLUSHALL", "-UNAVAILABLE"),
+                ])
                 .await;
             let mut reply = client.call("SCAN 0").await;
             while let Some((cursor, _)) =

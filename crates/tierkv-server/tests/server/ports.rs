@@ -60,12 +60,17 @@ async fn direct_writes_of_a_user_overrides_that_of_the_node_and_is_reloaded() {
 
 #[tokio::test(start_paused = true)]
 async fn direct_port_scans_and_counts_only_on_a_single_node() {
-    let refusal = "-ERR the direct port refuses SCAN and DBSIZE";
+    let refusal = "-ERR the direct port refuses SCAN, KEYS and DBSIZE";
     let nodes = start_cluster::<2>().await;
-    nodes[0].connect().check_pipeline(&[("SCAN 0", refusal), ("DBSIZE", refusal)]).await;
+    nodes[0]
+        .connect()
+        .check_pipeline(&[("SCAN 0", refusal), ("DBSIZE", refusal), ("KEYS *", refusal)])
+        .await;
     let [node] = start_cluster().await;
     assert_eq!(node.connect_to_port(Port::Shard).call("SET k v").await, "+OK");
-    node.connect().check_pipeline(&[("SCAN 0", "*[$0 *[$k]]"), ("DBSIZE", ":1")]).await;
+    node.connect()
+        .check_pipeline(&[("SCAN 0", "*[$0 *[$k]]"), ("DBSIZE", ":1"), ("KEYS *", "*[$k]")])
+        .await;
 }
 
 #[tokio::test(start_paused = true)]

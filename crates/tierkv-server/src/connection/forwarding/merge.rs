@@ -10,6 +10,8 @@ pub(crate) enum Merge {
     /// There is one part, or all have the same reply.
     First,
     Sum,
+    /// An array of all elements of the parts.
+    Concatenation,
     /// An array that takes its elements from the parts with these indexes, in order.
     Elements(Vec<usize>),
     Receipts,
@@ -82,6 +84,11 @@ impl Merge {
             Self::First => output.extend_from_slice(replies[0]),
             Self::Sum => {
                 writer.write_integer(replies.iter().filter_map(|reply| split_header(reply).0).sum())
+            }
+            Self::Concatenation => {
+                let counts = replies.iter().filter_map(|reply| split_header(reply).0);
+                writer.write_array_header(counts.sum::<i64>() as usize);
+                bodies.iter().for_each(|body| output.extend_from_slice(body));
             }
             Self::Elements(part_indexes) => {
                 writer.write_array_header(part_indexes.len());

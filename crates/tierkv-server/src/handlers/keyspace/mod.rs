@@ -1,10 +1,10 @@
-//! Commands on all keys: `SCAN`, `DBSIZE`, `FLUSHALL` and `FLUSHDB`. Each is complete or fails, also if
+//! Commands on all keys: `SCAN`, `KEYS`, `DBSIZE`, `FLUSHALL` and `FLUSHDB`. Each is complete or fails, also if
 //! namespaces move. See `journal/keyspace-commands.md`.
 //!
 //! They run alone on their connection, after the earlier commands and before the later ones.
 
-mod count;
 mod flush;
+mod full_scan;
 mod page;
 mod scan;
 mod single_namespace;
@@ -18,6 +18,7 @@ use tierkv_format::NamespaceId;
 use tierkv_format::key::get_position_slot;
 use tokio::time::{Instant, sleep};
 
+pub(super) use self::full_scan::Query;
 pub(super) use self::single_namespace::parse_scan_start;
 use super::{Flow, HandlerResult, Session};
 use crate::connection::{Cost, OperationResult, Request};
@@ -70,9 +71,11 @@ impl Session {
         Ok(flow)
     }
 
-    pub(super) fn start_key_count(&mut self, request: &Request<'_>) -> HandlerResult {
+    pub(super) fn start_full_scan(&mut self, request: &Request<'_>) -> HandlerResult {
         self.require_single_node()?;
-        Ok(self.start_behind_barrier(request, |worker, _| count::count_keys(worker)))
+        let query = Query::parse(request)?;
+        Ok(self
+            .start_behind_barrier(request, |worker, _| full_scan::scan_single_node(worker, query)))
     }
 }
 

@@ -1,4 +1,4 @@
-//! `SCAN` and `DBSIZE` of one namespace, which the non-cluster endpoint sends to its owner.
+//! `SCAN`, `KEYS` and `DBSIZE` of one namespace, which the non-cluster endpoint sends to its owner.
 //!
 //! The cursor is only a position, so any node can continue a scan, and no key is listed twice.
 
@@ -9,7 +9,7 @@ use tierkv_commands::{
 };
 use tierkv_format::{Position, Record};
 
-use super::count::{MAX_COUNTED_BYTES, count_namespace_keys};
+use super::full_scan::{MAX_SCANNED_BYTES, Query, scan_namespaces};
 use super::page::{PageRequest, read_owned_page};
 use super::scan::{get_page_bytes, render_keys};
 use crate::connection::{Cost, OperationResult, Request};
@@ -40,6 +40,7 @@ impl Session {
         let (worker, protocol) = (self.worker.clone(), self.protocol);
         let scan =
             (request.command.id == CommandId::Scan).then(|| parse_scan_start(request.arguments));
+        let query = Query::parse(request).map_err(|error| Failure::Invalid(error.to_string()));
         let label = CommandLabel::new(request, None);
         self.replies.push_operation(label, Cost::default(), async move {
             match scan {
@@ -50,8 +51,8 @@ impl Session {
                 None => {
                     // Each namespace gets a share of the node's limit, with room for skew.
                     let owned_count = worker.server.cluster.list_owned_namespaces().len() as u64;
-                    let byte_limit = MAX_COUNTED_BYTES / (owned_count / 4).max(1);
-                    count_namespace_keys(&worker, &[guard], byte_limit).await
+                    let byte_limit = MAX_SCANNED_BYTES / (owned_count / 4).max(1);
+                    scan_namespaces(&worker, &[guard], byte_limit, query?).await
                 }
             }
         });

@@ -11,7 +11,7 @@ use tierkv_format::key::get_position_slot;
 use self::split::{
     Parts, encode_command, encode_transaction, is_divisible, split_command, split_transaction,
 };
-use super::keyspace::parse_scan_start;
+use super::keyspace::{Query, parse_scan_start};
 use super::transaction::{OpenTransaction, check_size, get_watch_size_bytes};
 use super::{Flow, HandlerResult, Refusal, Session, get_common_slot, get_keyword};
 use crate::connection::{Dispatcher, Forward, Merge, Rejection, RemoteWatch, Request, WriteKind};
@@ -73,7 +73,7 @@ impl Session {
                 return Err(Refusal::Fixed("ERR TIERKV WARM needs the direct port"));
             }
             CommandId::Watch => return self.start_guarded_watch(request, Self::forward_watch),
-            CommandId::Scan | CommandId::DbSize if !self.replies.is_empty() => {
+            CommandId::Scan | CommandId::DbSize | CommandId::Keys if !self.replies.is_empty() => {
                 return Ok(Flow::Blocked);
             }
             CommandId::Scan => {
@@ -81,11 +81,15 @@ impl Session {
                 self.is_behind_barrier = true;
                 (encode_command(slot, arguments), Merge::First)
             }
-            CommandId::DbSize => {
+            CommandId::DbSize | CommandId::Keys => {
+                let merge = match Query::parse(request)? {
+                    Query::Count => Merge::Sum,
+                    Query::List(_) => Merge::Concatenation,
+                };
                 let slots = (0..server.slot_map.get_namespace_count())
                     .map(|id| get_position_slot(*server.slot_map.get_positions(id).start()));
                 self.is_behind_barrier = true;
-                (slots.flat_map(|slot| encode_command(slot, arguments)).collect(), Merge::Sum)
+                (slots.flat_map(|slot| encode_command(slot, arguments)).collect(), merge)
             }
             _ if request.key_count == 0 => return self.start_other_command(request),
             _ => match self.find_single_slot(request)? {
