@@ -89,7 +89,13 @@ with field expiry is still copied for each change, because removing its expired 
 | `HMGET` of 8 of 16 fields | 0.61, 0.61, 0.74 | 0.60, 0.66, 0.90 |
 | `HMGET` of 8 of 100,000 fields, in pages | 2.5, 2.3, 2.3 | 3.6, 4.8, 3.7 |
 
-The last row was a regression of the main job. Lookups of several fields now descend together, and a flush puts the encoded form back unless the hash has changed again.
+Both `HMGET` rows were regressions of the main job. `HMGET` now skips the general dispatch, and the lookups of its fields descend the tree together. A flush also puts
+the encoded form back unless the hash has changed again. These were measured only without a server, on the Xeon, as the best sample in ns of three alternating runs:
+
+| `HMGET` of 8 | Before collections | First version | Now |
+|---|---|---|---|
+| 16 fields | 166, 172, 173 | 178, 185, 186 | 165, 166, 170 |
+| 100,000 fields, after a change | 1,955, 2,491, 2,736 | Not measured | 1,607, 1,693, 2,048 |
 
 ## A wrong assumption
 

@@ -60,12 +60,12 @@ fn get_string(record: Option<RecordRef<'_>>) -> CommandResult<Option<&[u8]>> {
 }
 
 /// An absent key reads as a hash without fields.
-#[inline]
+#[inline(always)]
 fn get_hash(record: Option<RecordRef<'_>>) -> CommandResult<HashView<'_>> {
-    Ok(check_kind(record, RecordKind::Hash)?
-        .map(HashView::from_record)
-        .transpose()?
-        .unwrap_or_default())
+    match check_kind(record, RecordKind::Hash)? {
+        Some(record) => Ok(HashView::from_record(record)?),
+        None => Ok(HashView::default()),
+    }
 }
 
 fn check_string_length(length: usize) -> CommandResult {

@@ -39,7 +39,13 @@ pub fn execute_read(
         return true;
     }
     let start = writer.get_length();
-    let result = dispatch_read(command, arguments, records, now_ms, writer);
+    // The main job skips the general checks.
+    let result = match (command.id, records) {
+        (CommandId::HMGet, [Some(record)]) if record.get_kind() == RecordKind::Hash => {
+            hash_reads::get_values(Some(*record), arguments.skip(2), writer)
+        }
+        _ => dispatch_read(command, arguments, records, now_ms, writer),
+    };
     finish_reply(result, start, writer)
 }
 

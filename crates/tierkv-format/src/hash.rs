@@ -81,7 +81,7 @@ fn are_fields_equal(left: &[u8], right: &[u8]) -> bool {
 }
 
 impl<'a> HashView<'a> {
-    #[inline]
+    #[inline(always)]
     pub fn parse(bytes: &'a [u8]) -> Result<Self, FormatError> {
         let (header, tags) =
             bytes.split_first_chunk::<HEADER_BYTES>().ok_or(FormatError::Truncated("hash"))?;
@@ -99,7 +99,7 @@ impl<'a> HashView<'a> {
     }
 
     /// `record` is a hash.
-    #[inline]
+    #[inline(always)]
     pub fn from_record(record: RecordRef<'a>) -> Result<Self, FormatError> {
         match record.get_paged_value() {
             None => Self::parse(record.get_value()),
