@@ -56,6 +56,20 @@ async def test_a_writer_continues_past_an_erased_key(cluster: Cluster) -> None:
         assert await client.write(("INCR", "stream")) == 1
 
 
+@pytest.mark.anyio
+async def test_a_writer_fails_if_the_refusal_discards_the_delete_of_another_key(
+    cluster: Cluster,
+) -> None:
+    async with tierkv.AsyncClient(cluster.url) as client:
+        await client.write(("SET", "{user}profile", "secret"), ("ERASE", "{user}count"))
+        with pytest.raises(tierkv.WriterFailedError) as failure:
+            async with client.create_writer() as writer:
+                commands = [("ERASE", "{user}profile"), ("INCR", "{user}count")]
+                await writer.submit(*commands, request_id="user:1")
+        assert isinstance(failure.value.__cause__, tierkv.ErasedError)
+        assert writer.erased_count == 0
+
+
 @pytest.mark.parametrize("library", ONCE_LIBRARIES)
 def test_an_example_reports_the_refusal_as_the_outcome(cluster: Cluster, library: str) -> None:
     with start_driver(library, cluster.list_ports(library)) as driver:

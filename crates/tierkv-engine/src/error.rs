@@ -59,8 +59,13 @@ pub enum WriteError {
     MissingWatch,
     #[error("this request ID is older than request_id_retention")]
     ExpiredId,
-    #[error("the key was erased, and cannot be written until erase_block has passed")]
+    #[error("a written key was erased within erase_block; no part of the request was applied")]
     Erased,
+    #[error(
+        "the transaction deletes a key and then writes it, which erase_block forbids; nothing was \
+         written, deleted or erased"
+    )]
+    BlockedByOwnDelete,
     #[error("this request ID was used with other arguments")]
     IdMismatch,
     #[error(transparent)]

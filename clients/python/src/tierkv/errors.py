@@ -54,7 +54,7 @@ class UsedRequestIdError(ExpiredRequestIdError):
 
 
 class ErasedError(exceptions.ResponseError):
-    """The write stored nothing, because one of its keys was erased within `erase_block`."""
+    """The write stored and deleted nothing, because a key of it was erased within `erase_block`."""
 
 
 class HandshakeError(exceptions.ResponseError):

@@ -94,7 +94,7 @@ class WriteQueue:
         self._retry_timeout = retry_timeout
         self._capacity = asyncio.Semaphore(max_pending_writes)
         self._admission_lock = asyncio.Lock()
-        self._skipped_errors: tuple[type[Exception], ...] = (AlreadyAppliedError, ErasedError)
+        self._skipped_errors: tuple[type[Exception], ...] = (AlreadyAppliedError,)
         if skip_used_ids:
             self._skipped_errors += (UsedRequestIdError,)
         self._queue: list[_Write] = []
@@ -276,8 +276,10 @@ class WriteQueue:
         write.is_finished = True
         if write.has_capacity:
             self._capacity.release()
-        self.erased_count += isinstance(result, ErasedError)
-        if write.is_submitted and not self._failure:
+        # With several keys, the refusal has also discarded the writes and deletes of the others.
+        is_only_key_erased = isinstance(result, ErasedError) and len(write.keys) == 1
+        self.erased_count += is_only_key_erased
+        if write.is_submitted and not self._failure and not is_only_key_erased:
             error = _find_error(result if isinstance(result, list) else [result])
             if error and not isinstance(error, self._skipped_errors):
                 self._failure = write.request_id, error

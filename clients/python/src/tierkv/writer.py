@@ -30,7 +30,7 @@ class Writer:
 
     @property
     def erased_count(self) -> int:
-        """The number of writes that got `ErasedError`, which does not fail the writer."""
+        """The number of single-key writes that got `ErasedError`. They do not fail the writer."""
         return self._queue.erased_count
 
     async def submit(self, *commands: Command, request_id: str) -> "asyncio.Future[Any]":

@@ -116,7 +116,11 @@ impl Transaction<'_> {
             self.blocks.dropped_count += 1;
         } else {
             self.blocks.has_refused_write = true;
-            self.refuse_request(WriteError::Erased);
+            // The refusal also discards the transaction's own delete, so that key may keep its row.
+            self.refuse_request(match self.has_written_key(key) {
+                true => WriteError::BlockedByOwnDelete,
+                false => WriteError::Erased,
+            });
         }
         false
     }
@@ -162,14 +166,14 @@ impl Transaction<'_> {
         has_entry_input && row_kind.is_some()
     }
 
-    /// If a write was blocked, discards all changes and returns true, so that the request can end with
-    /// a reply instead. A request ID records that reply, so its repeat cannot apply after the block.
-    pub fn take_block_refusal(&mut self) -> bool {
-        let is_refused = matches!(self.limit_error, Some(WriteError::Erased));
-        if is_refused {
-            self.discard_changes();
-        }
-        is_refused
+    /// If a write was blocked, discards all changes and returns the error, so that the request can end
+    /// with a reply instead. A request ID records that reply, so its repeat cannot apply after the block.
+    pub fn take_block_refusal(&mut self) -> Option<WriteError> {
+        let error = self.limit_error.take_if(|error| {
+            matches!(error, WriteError::Erased | WriteError::BlockedByOwnDelete)
+        })?;
+        self.discard_changes();
+        Some(error)
     }
 
     /// Adds the copy of an entry of ERASE to the erase index, if the format has one.

@@ -333,6 +333,10 @@ impl<'a> Transaction<'a> {
         Some(self.versions[self.try_find_version(key)?].content.view())
     }
 
+    pub(super) fn has_written_key(&self, key: Key<'_>) -> bool {
+        self.try_find_version(key).is_some_and(|index| self.versions[index].is_written)
+    }
+
     pub(super) fn has_version(&self, key: Key<'_>) -> bool {
         self.try_find_version(key).is_some()
     }

@@ -40,7 +40,7 @@ async fn only_writes_that_would_store_data_get_erased() {
         ("MULTI", "+OK"),
         ("ERASE {k}c", "+QUEUED"),
         ("SET {k}c 1", "+QUEUED"),
-        ("EXEC", "-ERASED"),
+        ("EXEC", "-ERR the transaction deletes a key"),
         ("EXISTS k {k}a {k}b {k}c", ":0"),
         ("SET {k}c 1", "+OK"),
         ("EXPIRE k 100", ":0"),
@@ -164,4 +164,26 @@ async fn refusal_waits_for_the_commit_of_its_erase() {
     sleep(Duration::from_secs(30)).await;
     let steps = [("EXISTS k", ":0"), ("SET k 1", "-ERASED")];
     node.connect_to_port(Port::Proxy).check_pipeline(&steps).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn key_that_keeps_its_row_is_not_reported_as_erased() {
+    let node = start_single_node(ServerConfig::default()).await;
+    let mut client = node.connect_to_port(Port::Proxy);
+    store_settings(&node, StoredSettings { erase_block_ms: Some(0), ..Default::default() }).await;
+    client
+        .run_pipeline(&["ERASE rewritten", "SET rewritten 1", "SET plain 1", "SET user:1 1"])
+        .await;
+    let erase_prefixes = Some(["user:".to_owned()].into_iter().collect());
+    store_settings(&node, StoredSettings { erase_prefixes, ..Default::default() }).await;
+    for (command, key) in [("ERASE", "plain"), ("DEL", "user:1"), ("DEL", "rewritten")] {
+        let steps = [
+            ("MULTI", "+OK"),
+            (&*format!("{command} {key}"), "+QUEUED"),
+            (&*format!("SET {key} 5"), "+QUEUED"),
+            ("EXEC", "-ERR the transaction deletes a key"),
+            (&*format!("INCR {key}"), ":2"),
+        ];
+        client.check_steps(false, &steps).await;
+    }
 }

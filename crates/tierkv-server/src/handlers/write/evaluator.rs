@@ -153,9 +153,13 @@ impl Evaluator {
         } else {
             self.run_steps(transaction, &mut writer);
         }
-        if transaction.take_block_refusal() {
+        if let Some(error) = transaction.take_block_refusal() {
+            let failure = match error {
+                tierkv_engine::WriteError::Erased => Failure::Erased,
+                error => Failure::Invalid(error.to_string()),
+            };
             writer.truncate(0);
-            writer.write_error(Failure::Erased.describe(0));
+            writer.write_error(failure.describe(0));
         }
         // The size depends on the stored rows. Without a record, a repeat could apply after a delete.
         if self.is_recorded
