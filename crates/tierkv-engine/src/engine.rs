@@ -168,6 +168,10 @@ impl Engine {
         self.revision.get_settings()
     }
 
+    pub(crate) fn get_settings_revision(&self) -> u64 {
+        self.revision.get_number()
+    }
+
     /// Sleeps for the duration that `get_duration` derives from the settings, also if they change.
     pub async fn sleep_by_settings(&self, get_duration: impl Fn(&ClusterSettings) -> Duration) {
         self.revision.sleep(get_duration).await;
@@ -209,8 +213,12 @@ impl Engine {
         if !record.is_same_cluster(&self.cluster_record) {
             return Err(EngineError::Foreign { object: CLUSTER_RECORD_KEY.into() });
         }
+        let former_revision = self.get_settings_revision();
         self.revision.adopt_settings(record);
         self.adopt_features(record.features);
+        if record.revision > former_revision {
+            self.wake_committers();
+        }
         Ok(())
     }
 
@@ -220,10 +228,14 @@ impl Engine {
             if features.contains(Feature::PagedFilters) {
                 self.tree_context.enable_paged_filters();
             }
-            let namespaces: Vec<_> =
-                self.namespaces.lock().values().filter_map(Weak::upgrade).collect();
-            namespaces.iter().for_each(|namespace| namespace.commit_wakeup.notify_one());
+            self.wake_committers();
         }
+    }
+
+    fn wake_committers(&self) {
+        let namespaces: Vec<_> =
+            self.namespaces.lock().values().filter_map(Weak::upgrade).collect();
+        namespaces.iter().for_each(|namespace| namespace.commit_wakeup.notify_one());
     }
 
     pub fn get_statistics(&self) -> EngineStatistics {

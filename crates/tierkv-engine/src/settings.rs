@@ -169,6 +169,10 @@ impl CurrentRevision {
         self.settings.borrow().1
     }
 
+    pub fn get_number(&self) -> u64 {
+        self.settings.borrow().0
+    }
+
     /// Returns whether any of `features` is new.
     pub fn add_features(&self, features: FeatureSet) -> bool {
         let old_bits = self.feature_bits.fetch_or(features.to_bits(), Ordering::SeqCst);

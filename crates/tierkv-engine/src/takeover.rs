@@ -98,6 +98,11 @@ impl Engine {
         if is_bug_planted("embed_no_carry") {
             proposal.logs.iter_mut().for_each(|log| log.embedded_copy = None);
         }
+        // `tierkv configure` may have reported those settings as in use (B5).
+        if head.manifest.settings_revision > self.get_settings_revision() {
+            let read = crate::read_cluster_record(&self.store);
+            self.adopt_cluster_record(&run_step("reading the cluster record", read).await?)?;
+        }
         let head = run_step("the claim", swap_manifest(self, head, proposal)).await?;
         if let Some(former) = self.get_namespace(head.manifest.namespace as NamespaceId)
             && former.get_epoch() < head.manifest.epoch

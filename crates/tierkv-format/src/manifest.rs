@@ -147,6 +147,9 @@ pub struct Manifest {
     /// How many of the batches through `last_batch` were committed by streams.
     #[prost(uint64, tag = "61")]
     pub stream_batch_count: u64,
+    /// The revision of the cluster record whose settings the writer of this manifest used (B5).
+    #[prost(uint64, tag = "70")]
+    pub settings_revision: u64,
 }
 
 impl Manifest {

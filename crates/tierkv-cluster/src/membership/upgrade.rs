@@ -48,6 +48,11 @@ pub enum UpgradeError {
          repeat the upgrade"
     )]
     NotAdopted(NamespaceId),
+    #[error(
+        "the settings are stored, but namespace {0} has not adopted them within {ADOPTION_TIMEOUT:?}; \
+         see `tierkv status`, and repeat the command once it has an owner"
+    )]
+    SettingsNotAdopted(NamespaceId),
 }
 
 /// Enables `features`, unless a node that may be running does not support them. If any node
@@ -65,28 +70,52 @@ pub async fn upgrade_cluster(
     let record = update_cluster_record(env, store, enable).await?;
     // A node that started in between cannot read the new manifests, so the operator must know of it.
     if check_node_support(store, features, &record).await? > 0 {
-        let wait = |namespace| wait_for_adoption(store, namespace, features);
-        let namespaces = futures::stream::iter(0..record.namespace_count).map(Ok);
-        namespaces.try_for_each_concurrent(READ_CONCURRENCY, wait).await?;
+        let is_adopted = |head: Head| {
+            head.get_common_features().is_superset(features)
+                && (head.manifest.ledger.is_some() || !features.contains(Feature::DeletionLedger))
+        };
+        wait_for_adoption(store, &record, is_adopted).await.map_err(UpgradeError::NotAdopted)?;
     }
     Ok(record)
 }
 
+/// If any node may be running, returns once every namespace uses the settings of `record` (B5).
+pub async fn wait_for_settings(store: &Store, record: &ClusterRecord) -> Result<(), UpgradeError> {
+    let is_stopped = |(_, registration): &(String, Registration)| {
+        registration.get_member().is_some_and(|member| member.is_terminated())
+    };
+    if read_registrations(store).await?.iter().all(is_stopped) {
+        return Ok(());
+    }
+    let is_adopted = |head: Head| head.manifest.settings_revision >= record.revision;
+    wait_for_adoption(store, record, is_adopted).await.map_err(UpgradeError::SettingsNotAdopted)
+}
+
+/// Fails with a namespace for which `is_adopted` is still false after [`ADOPTION_TIMEOUT`].
 async fn wait_for_adoption(
     store: &Store,
-    namespace: NamespaceId,
-    features: FeatureSet,
-) -> Result<(), UpgradeError> {
-    let is_adopted = |head: Head| {
-        head.get_common_features().is_superset(features)
-            && (head.manifest.ledger.is_some() || !features.contains(Feature::DeletionLedger))
+    record: &ClusterRecord,
+    is_adopted: impl Fn(Head) -> bool + Copy,
+) -> Result<(), NamespaceId> {
+    let wait = |namespace| async move {
+        let poll_head = async {
+            while !read_head(store, namespace).await.is_ok_and(is_adopted) {
+                sleep(ADOPTION_POLL_INTERVAL).await;
+            }
+        };
+        timeout(ADOPTION_TIMEOUT, poll_head).await.map_err(|_| namespace)
     };
-    let poll_head = async {
-        while !read_head(store, namespace).await.is_ok_and(is_adopted) {
-            sleep(ADOPTION_POLL_INTERVAL).await;
-        }
-    };
-    timeout(ADOPTION_TIMEOUT, poll_head).await.map_err(|_| UpgradeError::NotAdopted(namespace))
+    let namespaces = futures::stream::iter(0..record.namespace_count).map(Ok);
+    namespaces.try_for_each_concurrent(READ_CONCURRENCY, wait).await
+}
+
+/// Returns each registered node's ID and registration.
+async fn read_registrations(store: &Store) -> Result<Vec<(String, Registration)>, ClusterError> {
+    let node_ids = registry::list_node_ids(store).await?;
+    let reads = node_ids.iter().map(|node_id| registry::read_registration(store, node_id));
+    let reads = futures::stream::iter(Vec::from_iter(reads)).buffered(READ_CONCURRENCY);
+    let registrations: Vec<_> = reads.try_collect().await?;
+    Ok(node_ids.into_iter().zip(registrations).collect())
 }
 
 /// Returns the number of nodes that may be running, unless one lacks `features` or the ledger key of `record`.
@@ -95,12 +124,8 @@ async fn check_node_support(
     features: FeatureSet,
     record: &ClusterRecord,
 ) -> Result<usize, UpgradeError> {
-    let node_ids = registry::list_node_ids(store).await.map_err(ClusterError::from)?;
-    let reads = node_ids.iter().map(|node_id| registry::read_registration(store, node_id));
-    let reads = futures::stream::iter(Vec::from_iter(reads)).buffered(READ_CONCURRENCY);
-    let registrations: Vec<_> = reads.try_collect().await?;
     let (mut running_count, mut outdated) = (0, Vec::new());
-    for (node_id, registration) in node_ids.into_iter().zip(registrations) {
+    for (node_id, registration) in read_registrations(store).await? {
         match registration {
             Registration::Intact(member, _) if member.is_terminated() => {}
             Registration::Intact(member, details)

@@ -141,7 +141,12 @@ impl LogSource for OwnSource {
         let has_barrier =
             namespace.swap_requests.get_barrier_count() > namespace.published.get_barrier_count();
         let lacks_features = !namespace.get_features().is_superset(namespace.engine.get_features());
-        let has_changes = has_barrier || lacks_features || namespace.swap_requests.has_changes();
+        let lacks_revision =
+            namespace.get_published().settings_revision < namespace.engine.get_settings_revision();
+        let has_changes = has_barrier
+            || lacks_features
+            || lacks_revision
+            || namespace.swap_requests.has_changes();
         let mut demand = Demand {
             offers: Vec::new(),
             swap_time: has_changes.then_some(now),

@@ -31,6 +31,7 @@ pub(crate) async fn swap_manifest(
 ) -> Result<Head, EngineError> {
     engine.adopt_features(parent.manifest.get_features());
     proposal.feature_bits = engine.get_features().to_bits();
+    proposal.settings_revision = engine.get_settings_revision();
     swap_pair(engine, parent, proposal).await.map_err(|_| EngineError::Fenced)
 }
 

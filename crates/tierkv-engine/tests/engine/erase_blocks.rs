@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use tierkv_engine::{WriteError, initialize_cluster};
+use tierkv_engine::{WriteError, initialize_cluster, update_cluster_record};
 use tierkv_format::{Feature, FeatureSet};
 use tierkv_store::{Fault, FaultRule, Latency, MemoryBackend, Method};
 use tokio::time::Instant;
@@ -187,4 +187,20 @@ async fn keys_beyond_the_memory_limit_stay_blocked() {
     assert!(node.namespace.get_statistics().is_block_filter_incomplete);
     assert_eq!(count_blocked_keys(&node, "erased").await, KEY_COUNT);
     assert_eq!(count_blocked_keys(&node, "deleted").await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn successor_uses_settings_as_new_as_those_that_the_manifest_names() {
+    let mut cluster = Cluster::create(1).await;
+    cluster.config.default_settings.erase_block = Duration::ZERO;
+    let node = cluster.take_over().await;
+    let (env, store) = (node.engine.get_env(), node.engine.get_store());
+    let update = update_cluster_record(env, store, |record| {
+        record.settings.erase_block_ms = Some(u64::MAX);
+    });
+    node.engine.adopt_cluster_record(&update.await.unwrap()).unwrap();
+    erase_key(&node, "key").await;
+    drop(node);
+    // The successor starts with the former revision, `cluster.record`.
+    assert!(matches!(try_set(&cluster.take_over().await, "key").await, Err(WriteError::Erased)));
 }

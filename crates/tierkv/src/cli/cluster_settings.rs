@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use tierkv_cluster::wait_for_settings;
 use tierkv_engine::{ClusterSettings, read_cluster_record, update_cluster_record};
-use tierkv_format::{ClusterRecord, Feature, KeyPrefixes, StoredSettings};
+use tierkv_format::{ClusterRecord, Feature, FeatureSet, KeyPrefixes, StoredSettings};
 use tierkv_runtime::Env;
 
 use super::options::StoreOptions;
@@ -83,18 +84,48 @@ pub struct ConfigureArgs {
     settings: ClusterSettingOptions,
 }
 
+fn check_format_support(features: FeatureSet, changes: &StoredSettings) -> Result<()> {
+    ensure!(
+        features.contains(Feature::ClusterSettings),
+        "format version 1 stores no settings; run `tierkv upgrade` first"
+    );
+    ensure!(
+        features.contains(Feature::EraseBlocks)
+            || changes.erase_prefixes.iter().all(|list| list.prefixes.is_empty()),
+        "--erase-prefixes blocks no write in this format; run `tierkv upgrade` first"
+    );
+    Ok(())
+}
+
 pub async fn run_configure(args: ConfigureArgs) -> Result<()> {
     let env = Env::for_current_runtime();
     let store = args.location.open_store(&env).await?;
     let mut record = read_cluster_record(&store).await?;
-    ensure!(
-        record.features.contains(Feature::ClusterSettings),
-        "format version 1 stores no settings; run `tierkv upgrade` first"
-    );
     let changes = args.settings.to_stored_settings();
+    check_format_support(record.features, &changes)?;
     if changes != StoredSettings::default() {
         let apply = |record: &mut ClusterRecord| record.settings = changes.or(&record.settings);
         record = update_cluster_record(&env, &store, apply).await?;
     }
+    // These decide the outcome of a request, which a later adoption cannot change.
+    if record.features.contains(Feature::EraseBlocks)
+        && (changes.erase_block_ms.is_some() || changes.erase_prefixes.is_some())
+    {
+        wait_for_settings(&store, &record).await?;
+    }
     ClusterSettings::list_stored_values(&record.settings).into_iter().try_for_each(print_line)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn erase_block_can_be_set_before_the_upgrade_but_no_erase_prefix() {
+        let features = FeatureSet::from_bits((1 << Feature::EraseBlocks as u32) - 1);
+        let mut changes = StoredSettings { erase_block_ms: Some(0), ..Default::default() };
+        check_format_support(features, &changes).unwrap();
+        changes.erase_prefixes = parse_prefixes("user:").ok();
+        check_format_support(features, &changes).unwrap_err();
+    }
 }

@@ -38,3 +38,21 @@ fn blocks_survive_the_loss_of_all_disks_and_a_laxer_node_setting() {
         assert_eq!(client.run_command(&["GET", key]), client.run_command(&["GET", "absent"]));
     }
 }
+
+#[test]
+fn erase_settings_are_in_use_when_configure_exits() {
+    let cluster = Cluster::start(2, 4, "");
+    let mut client = cluster.create_client();
+    for (flag, expected_code) in [
+        ("--erase-prefixes=user:", Some("ERASED")),
+        ("--erase-block=0s", None),
+        ("--erase-block=forever", Some("ERASED")),
+    ] {
+        run_to_success(&mut cluster.store.create_command(&["configure", flag]));
+        for key in (0..8).map(|index| format!("user:{index}")) {
+            client.run_command(&["DEL", &key]);
+            let reply = client.run_command(&["SET", &key, "1"]);
+            assert_eq!(reply.get_error_code(), expected_code, "{flag}");
+        }
+    }
+}
