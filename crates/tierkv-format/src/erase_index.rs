@@ -5,24 +5,18 @@ use std::ops::RangeInclusive;
 
 use bytes::Buf;
 
-use crate::key::{Key, NamespaceId, Position, SlotMap};
-use crate::ledger::LedgerEntry;
+use crate::key::{Key, NamespaceId, Position, SlotMap, is_request};
+use crate::ledger::{Deletion, EntryKey, LedgerEntry};
 use crate::record::Record;
 
 /// The keyed digest of a key, with which its ledger entries and their copies begin.
 pub type KeyDigest = [u8; 16];
 
 /// What wrote a copy. The value is the last byte of its key, so a scan never replaces a newer copy.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CopyOrigin {
     Command = 6,
     Scan = 7,
-}
-
-/// Returns the digest in the key of a ledger entry or of its copy.
-#[inline]
-pub fn get_key_digest(entry_key: Key<'_>) -> Option<KeyDigest> {
-    entry_key.bytes.first_chunk().copied()
 }
 
 /// The positions of one namespace's erase index. They are 2^-17 of its first slot.
@@ -44,18 +38,34 @@ impl EraseIndexRange {
         self.first_position..=self.get_position(u32::MAX)
     }
 
-    pub fn create_copy(self, digest: KeyDigest, entry: LedgerEntry, origin: CopyOrigin) -> Record {
-        let mut bytes = [origin as u8; 17];
+    /// The copy's key has the slot of `entry_key`, so that a repair can restore a lost entry.
+    pub fn create_copy(
+        self,
+        entry_key: EntryKey,
+        entry: LedgerEntry,
+        origin: CopyOrigin,
+    ) -> Record {
+        let (digest, mut bytes) = (entry_key.get_digest(), [origin as u8; 19]);
         bytes[..16].copy_from_slice(&digest);
+        bytes[16..18].copy_from_slice(&entry_key.view().get_slot().to_le_bytes());
         let position = self.get_position((&digest[4..]).get_u32_le());
         entry.to_record(Key { position, bytes: &bytes })
     }
 }
 
-/// Returns the digest in `key`, the key of a ledger record, if that record is a copy.
-pub fn get_copy_digest(key: Key<'_>) -> Option<KeyDigest> {
-    let tags = [CopyOrigin::Command as u8, CopyOrigin::Scan as u8];
-    get_key_digest(key).filter(|_| key.bytes.last().is_some_and(|tag| tags.contains(tag)))
+/// If `key` is that of an entry of ERASE or of its copy, returns the entry's key and the copy's origin.
+pub fn parse_erase_key(key: Key<'_>) -> Option<(EntryKey, Option<CopyOrigin>)> {
+    let (digest, suffix) = key.bytes.split_first_chunk().filter(|_| is_request(key.position))?;
+    let (slot, origin) = match *suffix {
+        [_] if Deletion::Erase.is_kind_of(key) => (key.get_slot(), None),
+        [low_byte, high_byte, tag] => {
+            let origins = [CopyOrigin::Command, CopyOrigin::Scan];
+            let origin = origins.into_iter().find(|origin| *origin as u8 == tag)?;
+            (u16::from_le_bytes([low_byte, high_byte]), Some(origin))
+        }
+        _ => return None,
+    };
+    Some((EntryKey::new(slot, *digest, Deletion::Erase), origin))
 }
 
 #[cfg(test)]
@@ -68,10 +78,13 @@ mod tests {
         let digest = std::array::from_fn(|index| index as u8);
         let entry =
             LedgerEntry { batch: 3, receipt_ms: Some(9), is_unblocked: true, ..Default::default() };
-        let copy = range.create_copy(digest, entry, CopyOrigin::Command);
+        let entry_key = EntryKey::new(0x2345, digest, Deletion::Erase);
+        let copy = range.create_copy(entry_key, entry, CopyOrigin::Command);
         assert_eq!(copy.get_position(), 0x8000_0000_0e0c_0a09);
         assert_eq!(range.get_positions(), 0x8000_0000_0000_0000..=0x8000_0001_ffff_ffff);
-        assert_eq!(get_copy_digest(copy.get_key()), Some(digest));
+        assert_eq!(copy.get_key().bytes, [&digest[..], &[0x45, 0x23, 6]].concat());
+        let (parsed_key, origin) = parse_erase_key(copy.get_key()).unwrap();
+        assert!(parsed_key.view() == entry_key.view() && origin == Some(CopyOrigin::Command));
         assert_eq!(LedgerEntry::from_record(copy.view()), Ok(Some(entry)));
     }
 }

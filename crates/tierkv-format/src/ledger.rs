@@ -57,14 +57,21 @@ impl Deletion<'_> {
     }
 }
 
-/// The record key of an entry: a digest and the tag of its [`Deletion`].
-#[derive(Clone, Copy)]
+/// The record key of an entry: a digest and the tag of its [`Deletion`]. It has the record order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct EntryKey {
     position: Position,
     bytes: [u8; 17],
 }
 
 impl EntryKey {
+    #[inline]
+    pub(crate) fn new(slot: u16, digest: KeyDigest, deletion: Deletion<'_>) -> Self {
+        let mut bytes = [deletion.get_tag(); 17];
+        bytes[..16].copy_from_slice(&digest);
+        Self { position: make_position(slot, (&digest[..]).get_u64_le(), true), bytes }
+    }
+
     #[inline]
     pub fn get_digest(&self) -> KeyDigest {
         let [digest @ .., _tag] = self.bytes;
@@ -96,10 +103,7 @@ impl LedgerKey {
             }
             _ => compute_short_digest(&self.0, b"key", [key.bytes]),
         };
-        let mut bytes = [deletion.get_tag(); 17];
-        bytes[..16].copy_from_slice(&digest);
-        let position = make_position(key.get_slot(), (&digest[..]).get_u64_le(), true);
-        EntryKey { position, bytes }
+        EntryKey::new(key.get_slot(), digest, deletion)
     }
 
     pub fn compute_write_entry_key(&self, position: Position) -> EntryKey {

@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 
 use futures::future::try_join_all;
+use tierkv_format::erase_index::parse_erase_key;
 use tierkv_format::{Position, Record, RecordKind};
 use tierkv_store::Priority;
 
@@ -11,9 +12,9 @@ use crate::merge::{DamagePolicy, Merger, Status};
 use crate::source::Access;
 use crate::tree::Tree;
 
-pub struct LedgerPage {
+pub struct LedgerPage<T = Record> {
     /// The newest version of each ledger record from the start of the range up to `next`.
-    pub records: Vec<Record>,
+    pub records: Vec<T>,
     /// The start of the next page, or `None` after the last one.
     pub next: Option<Position>,
 }
@@ -27,6 +28,46 @@ impl Tree {
         byte_limit: u64,
         priority: Priority,
     ) -> Result<LedgerPage, ReadError> {
+        let (mut merger, next) = self.open_ledger_page(positions, byte_limit, priority).await?;
+        if let Some(range) = merger.list_damage().find(|range| !range.info.is_dropped) {
+            return Err(range.create_error(&self.source));
+        }
+        let mut records = Vec::new();
+        while merger.advance().await? {
+            let record = merger.get_record();
+            if record.get_kind() == RecordKind::Ledger && merger.get_status() == Status::Current {
+                records.push(record.to_record());
+            }
+        }
+        Ok(LedgerPage { records, next })
+    }
+
+    /// Like [`Self::scan_ledger`] for the entries of ERASE and their copies, also behind recorded damage.
+    /// Each has its newest readable record, which can be of kind `Damaged`, and whether that is current.
+    pub async fn scan_erase_records(
+        &self,
+        positions: RangeInclusive<Position>,
+        byte_limit: u64,
+    ) -> Result<LedgerPage<(Record, bool)>, ReadError> {
+        let (mut merger, next) =
+            self.open_ledger_page(positions, byte_limit, Priority::Compaction).await?;
+        let mut records = Vec::new();
+        while merger.advance().await? {
+            let record = merger.get_record();
+            if parse_erase_key(record.get_key()).is_some() {
+                records.push((record.to_record(), merger.get_status() == Status::Current));
+            }
+        }
+        Ok(LedgerPage { records, next })
+    }
+
+    /// Returns a merger for the first page of `positions`, and the start of the next page.
+    async fn open_ledger_page(
+        &self,
+        positions: RangeInclusive<Position>,
+        byte_limit: u64,
+        priority: Priority,
+    ) -> Result<(Merger, Option<Position>), ReadError> {
         let (access, (first, end)) =
             (Access { priority, ..Access::COMPACTION }, positions.into_inner());
         let (mut runs, mut page_ends) = (Vec::new(), Vec::new());
@@ -39,18 +80,8 @@ impl Tree {
             }
         }
         let last = try_join_all(page_ends).await?.into_iter().fold(end, Position::min);
-        let mut merger =
+        let merger =
             Merger::open(&self.source, &runs, &(first..=last), access, DamagePolicy::Fail).await?;
-        if let Some(range) = merger.list_damage().find(|range| !range.info.is_dropped) {
-            return Err(range.create_error(&self.source));
-        }
-        let mut records = Vec::new();
-        while merger.advance().await? {
-            let record = merger.get_record();
-            if record.get_kind() == RecordKind::Ledger && merger.get_status() == Status::Current {
-                records.push(record.to_record());
-            }
-        }
-        Ok(LedgerPage { records, next: (last < end).then(|| last + 1) })
+        Ok((merger, (last < end).then(|| last + 1)))
     }
 }

@@ -271,6 +271,7 @@ impl Admin {
             }
             tree =
                 tree.apply(&tree.drop_damage(|range| !plan.restorable.contains(&range.object)))?;
+            tree = self.restore_erase_entries(manifest, tree, allocator).await?;
         }
         manifest.tree = tree.get_manifest();
         Ok(())

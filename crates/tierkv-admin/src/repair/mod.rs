@@ -5,6 +5,7 @@
 
 mod apply;
 mod clock_reset;
+mod erase_entries;
 mod loss_check;
 mod lost_manifest;
 mod stream_salvage;
@@ -39,6 +40,8 @@ const CONFIRMATION_DELAY: Duration = Duration::from_secs(1);
 const ACCEPTED_LOSS_STEP: &str = "accept that its last writes may be LOST, and keys that they deleted may \
     RETURN: repeat the last deletes and erasures. Earlier exports then need --accept-lost-deletes, and \
     receipts are pending until the next erasure cycle";
+const LOST_BLOCKS_STEP: &str = "keep erased keys blocked, unless only the damaged objects recorded \
+    their ERASE: repeat the erasures that those may have held";
 
 #[derive(Clone, Debug, Default)]
 pub struct RepairOptions {
@@ -188,7 +191,7 @@ impl NamespacePlan {
     fn describe_steps(&self, options: &RepairOptions) -> Vec<String> {
         let Some(base) = &self.base else {
             return vec![if options.drops_damaged {
-                "both manifest objects are lost: recreate the namespace EMPTY, dropping all of its keys"
+                "both manifest objects are lost: recreate the namespace EMPTY, dropping all of its keys and erase blocks"
             } else {
                 "both manifest objects are lost: it stays unavailable unless --drop-damaged empties it"
             }
@@ -272,6 +275,9 @@ impl NamespacePlan {
                     format!("{object} is {state} in slots {}: {outcome}", format_slots(slots))
                 }
             });
+        }
+        if options.drops_damaged && self.has_loss() {
+            steps.push(LOST_BLOCKS_STEP.to_owned());
         }
         steps.extend(
             self.clock_lead_ms

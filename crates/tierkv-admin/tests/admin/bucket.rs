@@ -43,6 +43,7 @@ pub struct Bucket {
     pub batch_bytes: usize,
     pub gc_grace: std::time::Duration,
     pub erasure_deadline: std::time::Duration,
+    pub erase_block: std::time::Duration,
     pub ledger_key: Option<tierkv_format::ledger::LedgerKey>,
 }
 
@@ -70,6 +71,7 @@ impl Bucket {
             batch_bytes,
             gc_grace: Default::default(),
             erasure_deadline: ClusterSettings::default().erasure_deadline,
+            erase_block: std::time::Duration::ZERO,
             ledger_key: None,
         }
     }
@@ -93,6 +95,27 @@ impl Bucket {
     pub fn take_snapshot(&self) -> Snapshot {
         let keys = self.backend.list_keys("").into_iter();
         keys.map(|key| (key.clone(), self.backend.read_object(&key).unwrap().bytes)).collect()
+    }
+
+    /// Returns the keys of the table segments, in the order of their runs and positions.
+    pub async fn list_table_segments(&self) -> Vec<String> {
+        let context = self.create_context();
+        let manifest = read_head(&context.store, 0).await.unwrap().manifest;
+        let mut keys = Vec::new();
+        for part in manifest.tree.runs.iter().flat_map(|run| &run.parts) {
+            let get_key = |id: tierkv_format::SegmentId| {
+                id.get_object_key(0, tierkv_format::SegmentKind::Table)
+            };
+            let segments = match part.index_copies.first() {
+                Some(index) => {
+                    let bytes = self.backend.read_object(&get_key(index.id)).unwrap().bytes;
+                    tierkv_format::RunIndex::from_bytes(&bytes).unwrap().segments
+                }
+                None => part.inline_segments.clone(),
+            };
+            keys.extend(segments.iter().map(|segment| get_key(segment.id)));
+        }
+        keys
     }
 
     /// Returns the sorted keys of stream objects that contain `infix`.
@@ -151,7 +174,7 @@ impl Bucket {
             gc_grace: self.gc_grace.into(),
             max_merge_delay: std::time::Duration::ZERO,
             default_settings: ClusterSettings {
-                erase_block: std::time::Duration::ZERO,
+                erase_block: self.erase_block,
                 erasure_deadline: self.erasure_deadline,
                 ..Default::default()
             },
@@ -264,7 +287,7 @@ impl NamedProcess {
         self.namespace.submit(request).wait().await.unwrap().reply == [1]
     }
 
-    fn submit_request(
+    pub fn submit_request(
         &self,
         key: &str,
         evaluate: impl Fn(&mut Transaction, Key<'_>) -> Vec<u8> + Send + 'static,

@@ -3,6 +3,7 @@
 mod accepted_loss;
 mod bucket;
 mod clock;
+mod erase_blocks;
 mod failed_reads;
 mod inspect;
 mod large_downloads;

@@ -3,10 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tierkv_format::erase_index::{
-    CopyOrigin, EraseIndexRange, KeyDigest, get_copy_digest, get_key_digest,
-};
-use tierkv_format::ledger::{Deletion, LedgerEntry};
+use tierkv_format::erase_index::{CopyOrigin, EraseIndexRange, KeyDigest, parse_erase_key};
+use tierkv_format::ledger::LedgerEntry;
 use tierkv_format::{Feature, Manifest, NamespaceId, Position, Record, RunInfo, get_position_slot};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_runtime::{Task, TaskClass, yield_if_due};
@@ -36,8 +34,12 @@ fn get_cleanup_interval(erase_block: Duration) -> Duration {
     }
 }
 
-fn decode_copy(record: &Record) -> Result<Option<(KeyDigest, LedgerEntry)>, ReadError> {
-    Ok(get_copy_digest(record.get_key()).zip(LedgerEntry::from_record(record.view())?))
+fn decode_copy(record: &Record) -> Result<Option<(KeyDigest, LedgerEntry, CopyOrigin)>, ReadError> {
+    let Some((entry_key, Some(origin))) = parse_erase_key(record.get_key()) else {
+        return Ok(None);
+    };
+    let entry = LedgerEntry::from_record(record.view())?;
+    Ok(entry.map(|entry| (entry_key.get_digest(), entry, origin)))
 }
 
 /// Adds the keys that `tree` lists as erased from `start_ms` on. `filter` must get all later batches.
@@ -52,7 +54,7 @@ async fn load_filter(
     while let Some(position) = cursor {
         let page = tree.scan_ledger(position..=last, PAGE_BYTES, Priority::Load).await?;
         for record in &page.records {
-            if let Some((digest, entry)) = decode_copy(record)?
+            if let Some((digest, entry, _)) = decode_copy(record)?
                 && entry.get_block_time_ms() >= start_ms
             {
                 filter.merge_entry(digest, entry);
@@ -104,11 +106,11 @@ impl BlockFilterLoad {
         for log in logs.iter().filter(|_| !is_bug_planted("takeover_skips_logged_erases")) {
             let count = log.records.partition_point(|row| row.get_position() <= last_position);
             for record in &log.records[..count] {
-                if let Some((digest, entry)) = decode_copy(record)? {
+                if let Some((digest, entry, origin)) = decode_copy(record)? {
                     // A scan's copy can follow the newer one of a command.
-                    match record.get_key().bytes.last() == Some(&(CopyOrigin::Scan as u8)) {
-                        true => self.filter.merge_entry(digest, entry),
-                        false => self.filter.set_entry(digest, entry),
+                    match origin {
+                        CopyOrigin::Scan => self.filter.merge_entry(digest, entry),
+                        CopyOrigin::Command => self.filter.set_entry(digest, entry),
                     }
                 }
                 yield_if_due(ENTRY_COST_BYTES).await;
@@ -214,14 +216,13 @@ impl Namespace {
                 self.get_tree()?.scan_ledger(positions, PAGE_BYTES, Priority::Compaction).await?;
             let mut copies = Vec::new();
             for record in page.records {
-                if Deletion::Erase.is_kind_of(record.get_key())
-                    && let Some(digest) = get_key_digest(record.get_key())
+                if let Some((entry_key, None)) = parse_erase_key(record.get_key())
                     && let Some(entry) =
                         LedgerEntry::from_record(record.view()).map_err(ReadError::from)?
                     && !entry.is_unblocked
                 {
                     let range = self.ledger.get_index_range();
-                    copies.push(range.create_copy(digest, entry, CopyOrigin::Scan));
+                    copies.push(range.create_copy(entry_key, entry, CopyOrigin::Scan));
                 }
                 yield_if_due(ENTRY_COST_BYTES).await;
             }

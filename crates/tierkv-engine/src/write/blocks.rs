@@ -181,7 +181,7 @@ impl Transaction<'_> {
         let (ledger, digest) = (self.blocks.ledger, entry_key.get_digest());
         if ledger.has_erase_blocks() {
             self.add_write(ledger.get_index_range().create_copy(
-                digest,
+                entry_key,
                 entry,
                 CopyOrigin::Command,
             ));
