@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use tierkv_engine::{read_cluster_record, read_head, update_cluster_record};
+use tierkv_format::Feature;
 use tierkv_format::ledger::LedgerKey;
 use tierkv_runtime::Env;
 
@@ -24,6 +25,9 @@ pub struct LedgerKeyArgs {
     /// Replace a key that is in use. All recorded deletes and erasure receipts become unusable
     #[arg(long)]
     accept_lost_deletes: bool,
+    /// With --accept-lost-deletes: accept that every erased key can be written again
+    #[arg(long, requires = "accept_lost_deletes")]
+    end_erase_blocks: bool,
 }
 
 pub fn read_ledger_key(path: &Path) -> Result<LedgerKey> {
@@ -45,9 +49,20 @@ pub async fn run_ledger_key(args: LedgerKeyArgs) -> Result<()> {
     let env = Env::for_current_runtime();
     let store = args.location.open_store(&env).await?;
     let fingerprint = key.get_fingerprint();
-    if read_cluster_record(&store).await?.ledger_key_fingerprint != Some(fingerprint) {
+    let record = read_cluster_record(&store).await?;
+    if record.ledger_key_fingerprint != Some(fingerprint)
+        && !args.end_erase_blocks
+        && read_head(&store, 0).await?.manifest.ledger.is_some()
+    {
         ensure!(
-            args.accept_lost_deletes || read_head(&store, 0).await?.manifest.ledger.is_none(),
+            !record.features.contains(Feature::EraseBlocks)
+                || record.settings.erase_block_ms == Some(0),
+            "the deletion ledger already uses another key; a change makes its entries and all \
+             erasure receipts unusable, and every erased key writable, so it needs \
+             --accept-lost-deletes and --end-erase-blocks; afterwards, repeat each ERASE that must still block"
+        );
+        ensure!(
+            args.accept_lost_deletes,
             "the deletion ledger already uses another key; a change makes its entries and all \
              erasure receipts unusable, so it needs --accept-lost-deletes"
         );

@@ -21,7 +21,8 @@ fn nodes_need_the_clusters_ledger_key_and_a_change_raises_the_floor() {
     check_refusal(&[&key_flag], "run `tierkv ledger-key` first");
     let mut command = cluster.store.create_command(&["ledger-key", &key_flag]);
     assert!(run_to_error(&mut command).contains("--accept-lost-deletes"));
-    run_to_success(command.arg("--accept-lost-deletes"));
+    assert!(run_to_error(command.arg("--accept-lost-deletes")).contains("erased key writable"));
+    run_to_success(command.arg("--end-erase-blocks"));
     check_refusal(&[], "ledger_key_file is required");
     check_refusal(&[&write_key("other", "b".repeat(64))], "does not hold the key");
     check_refusal(&[&write_key("short", "a".repeat(31))], "must have 32 to 4096 bytes");
