@@ -78,6 +78,14 @@ groups:
         annotations:
           summary: >-
             {{ $labels.instance }} built a table object that differs from its input. Its memory may be faulty.
+      - alert: TierkvBlockFilterIncomplete
+        expr: tierkv_namespace_is_block_filter_incomplete == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            RAM lacks some erased keys of namespace {{ $labels.namespace_id }}, so its writes can wait for the
+            store, and fail in an outage.
       - alert: TierkvErasureLate
         expr: >-
           tierkv_namespace_erasure_lag_seconds > on (job, instance) group_left 0.9 *

@@ -25,6 +25,18 @@ tests:
         eval_time: 20m
         exp_samples:
           - {labels: '{alertname="TierkvCacheDiskSlow", instance="unhealthy"}', value: 1}
+  - name: an incomplete block filter alerts only if it stays incomplete
+    interval: 1m
+    input_series:
+      - series: tierkv_namespace_is_block_filter_incomplete{job="tierkv", instance="unhealthy", namespace_id="3"}
+        values: 1x30
+      - series: tierkv_namespace_is_block_filter_incomplete{job="tierkv", instance="healthy", namespace_id="3"}
+        values: 0x17 1x3 0x8
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="TierkvBlockFilterIncomplete", instance="unhealthy"}', value: 1}
   - name: alerts fire only for the unhealthy node
     interval: 1m
     input_series:

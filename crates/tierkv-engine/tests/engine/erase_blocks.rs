@@ -204,3 +204,34 @@ async fn successor_uses_settings_as_new_as_those_that_the_manifest_names() {
     // The successor starts with the former revision, `cluster.record`.
     assert!(matches!(try_set(&cluster.take_over().await, "key").await, Err(WriteError::Erased)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn logged_copy_of_a_scan_does_not_shorten_the_block_of_a_newer_erase() {
+    let mut cluster = create_cluster_without_blocks().await;
+    cluster.config.default_settings.erase_block = Duration::from_secs(600);
+    let node = cluster.take_over().await;
+    erase_key(&node, "key").await;
+    node.namespace.flush_memtable().await.unwrap();
+    sleep_seconds(700).await;
+    drop(node);
+    // The scan that builds the index succeeds only after the second ERASE, which no run holds yet.
+    fail_table_reads(&cluster);
+    cluster.record.features = FeatureSet::STABLE;
+    let node = cluster.take_over().await;
+    sleep_seconds(1).await;
+    let mut request = node.create_request("key", |transaction, key| transaction.erase_keys(&[key]));
+    request.read_keys.clear();
+    get_reply(node.namespace.submit(request)).await.unwrap();
+    assert!(node.namespace.get_statistics().is_block_filter_incomplete);
+    let log_count = node.namespace.get_statistics().log_segment_count;
+    let rule = FaultRule::new(Fault::Unavailable).with_method(Method::Put).with_key("/table/");
+    cluster.backend.set_faults([rule]);
+    sleep_seconds(20).await;
+    assert!(node.namespace.get_statistics().log_segment_count > log_count);
+    drop(node);
+    cluster.backend.clear_faults();
+    let node = cluster.take_over().await;
+    sleep_seconds(1).await;
+    assert!(!node.namespace.get_statistics().is_block_filter_incomplete);
+    assert!(matches!(try_set(&node, "key").await, Err(WriteError::Erased)));
+}
