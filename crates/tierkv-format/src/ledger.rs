@@ -2,10 +2,12 @@
 //!
 //! An entry is a record at a request position, so FLUSHALL keeps it, and scans and key counts omit it.
 
+use std::num::NonZeroU32;
 use std::ops::Range;
 
 use bytes::Buf;
 use serde::Serialize;
+use siphasher::sip::SipHasher13;
 
 use crate::erase_index::KeyDigest;
 use crate::error::FormatError;
@@ -21,6 +23,24 @@ pub struct LedgerKey(pub(crate) [u8; 32]);
 impl std::fmt::Debug for LedgerKey {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(formatter, "LedgerKey({:016x})", self.get_fingerprint())
+    }
+}
+
+/// A keyed hash of a row's position. It is much cheaper than a digest, and as useless without the key.
+pub type PositionHash = NonZeroU32;
+
+/// Computes each [`PositionHash`] of one [`LedgerKey`].
+#[derive(Clone, Copy)]
+pub struct PositionHasher(SipHasher13);
+
+impl PositionHasher {
+    pub fn new(ledger_key: &LedgerKey) -> Self {
+        Self(SipHasher13::new_with_key(&compute_short_digest(&ledger_key.0, b"position", [])))
+    }
+
+    #[inline]
+    pub fn hash_position(&self, position: Position) -> PositionHash {
+        PositionHash::new(self.0.hash(&position.to_le_bytes()) as u32).unwrap_or(PositionHash::MIN)
     }
 }
 
@@ -158,6 +178,8 @@ pub struct LedgerEntry {
     pub mirror_id: Option<u64>,
     /// An admin has ended the block of this ERASE. The other fields are still those of the ERASE.
     pub is_unblocked: bool,
+    /// Of the erased key. An ERASE from before the feature `EraseBlocks` has none.
+    pub position_hash: Option<PositionHash>,
 }
 
 /// Returns the time at which all of `record` has expired. A malformed one cannot expire.
@@ -189,18 +211,22 @@ impl LedgerEntry {
             visible_ms: (visible_ms != 0).then_some(visible_ms),
             receipt_ms,
             mirror_id: mirror_id.filter(|id| MIRROR_IDS.contains(id)),
-            is_unblocked: value.first() == Some(&1),
+            is_unblocked: value.try_get_u8() == Ok(1),
+            position_hash: value.try_get_u32_le().ok().and_then(PositionHash::new),
         }))
     }
 
     pub fn to_record(self, key: Key<'_>) -> Record {
         let (suffix, suffix_length) = match (self.receipt_ms, self.mirror_id) {
+            (Some(receipt_ms), _) if self.position_hash.is_some() => (receipt_ms, 13),
             (Some(receipt_ms), _) => (receipt_ms, 8 + usize::from(self.is_unblocked)),
             (None, Some(id)) => (id, id.ilog2() as usize / 8 + 1),
             (None, None) => (0, 0),
         };
-        let words = [self.batch, self.visible_ms.unwrap_or(0), suffix, self.is_unblocked.into()]
-            .map(u64::to_le_bytes);
+        let position_hash = self.position_hash.map_or(0, PositionHash::get);
+        let block_word = u64::from(self.is_unblocked) | u64::from(position_hash) << 8;
+        let words =
+            [self.batch, self.visible_ms.unwrap_or(0), suffix, block_word].map(u64::to_le_bytes);
         Record::new(
             key,
             RecordKind::Ledger,

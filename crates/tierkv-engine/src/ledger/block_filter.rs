@@ -1,16 +1,22 @@
 //! The recently erased keys of a namespace in RAM, which spare other writes a ledger lookup (B3).
 //!
 //! The filter never decides that a key is blocked. It only proves that one is not, so any part of it
-//! may be missing: before it is loaded, and beyond its memory limit.
+//! may be missing: before it is loaded, and beyond its memory limit. A [`PositionFilter`] excludes most
+//! keys, and a table of digests the rest.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use arc_swap::ArcSwap;
 use hashbrown::HashTable;
 use parking_lot::Mutex;
 use tierkv_format::erase_index::KeyDigest;
-use tierkv_format::ledger::LedgerEntry;
+use tierkv_format::ledger::{LedgerEntry, PositionHash};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
-use tierkv_runtime::{MemoryPool, Reservation};
+use tierkv_runtime::{MemoryPool, Reservation, yield_if_due};
+use tokio::sync::Notify;
+
+use super::position_filter::PositionFilter;
 
 /// Bounds the time for which a table's growth holds the write lock, and the loss at the memory limit.
 pub(super) const SHARD_COUNT: usize = 64;
@@ -24,6 +30,7 @@ struct ErasedKey {
     is_unblocked: bool,
     /// [`LedgerEntry::get_block_time_ms`] in Unix seconds, rounded up, or one of the next two values.
     erase_seconds: u32,
+    position_hash: Option<PositionHash>,
 }
 
 /// The entry had no time yet.
@@ -42,6 +49,11 @@ fn convert_to_ms(seconds: u32) -> u64 {
 impl ErasedKey {
     fn get_erase_ms(self) -> u64 {
         convert_to_ms(self.erase_seconds)
+    }
+
+    /// See [`PositionFilter::insert_key`].
+    fn add_to_filter(self, filter: &PositionFilter) -> bool {
+        !self.is_unblocked && filter.insert_key(self.position_hash, self.get_erase_ms())
     }
 
     fn compute_hash(&self) -> u64 {
@@ -70,6 +82,8 @@ struct State {
     complete_from_ms: u64,
     /// An upper bound of each shard's `erase_seconds`.
     latest_seconds: [Option<u32>; SHARD_COUNT],
+    /// The successor of [`BlockFilter::positions`] while it is built. It also gets each new key.
+    next_positions: Option<Arc<PositionFilter>>,
     reservation: Reservation,
 }
 
@@ -82,6 +96,10 @@ impl State {
 pub(crate) struct BlockFilter {
     /// No blocked key was erased at or after this time, so most namespaces need no digest.
     empty_from_ms: AtomicU64,
+    /// It is changed only under the lock of `state`.
+    positions: ArcSwap<PositionFilter>,
+    /// Notified when `positions` exceeds its capacity.
+    pub(super) rebuild_request: Notify,
     state: Mutex<State>,
 }
 
@@ -91,9 +109,15 @@ impl BlockFilter {
             shards: std::array::from_fn(|_| Some(HashTable::new())),
             complete_from_ms: u64::MAX,
             latest_seconds: [None; SHARD_COUNT],
+            next_positions: None,
             reservation: pool.force_reserve(0),
         };
-        let filter = Self { empty_from_ms: u64::MAX.into(), state: state.into() };
+        let filter = Self {
+            empty_from_ms: u64::MAX.into(),
+            positions: ArcSwap::from_pointee(PositionFilter::new(pool)),
+            rebuild_request: Notify::new(),
+            state: state.into(),
+        };
         if is_bug_planted("block_filter_starts_complete") {
             filter.finish_load(0);
         }
@@ -104,6 +128,12 @@ impl BlockFilter {
     #[inline]
     pub fn may_contain_any(&self, start_ms: u64) -> bool {
         start_ms < self.empty_from_ms.load(Ordering::SeqCst)
+    }
+
+    /// Like [`Self::may_contain_any`], for the keys with `hash`.
+    #[inline]
+    pub fn may_contain_position(&self, hash: PositionHash, start_ms: u64) -> bool {
+        self.positions.load().may_contain(hash, start_ms)
     }
 
     /// Like [`Self::may_contain_any`], for the key with `digest`.
@@ -138,7 +168,13 @@ impl BlockFilter {
     ) {
         let ((shard_index, fingerprint), state) = (split_digest(digest), &mut *self.state.lock());
         let erase_seconds = convert_to_seconds(entry.get_block_time_ms());
-        let new = ErasedKey { fingerprint, is_unblocked: entry.is_unblocked, erase_seconds };
+        let LedgerEntry { is_unblocked, position_hash, .. } = entry;
+        let new = ErasedKey { fingerprint, is_unblocked, erase_seconds, position_hash };
+        if new.add_to_filter(&self.positions.load())
+            | state.next_positions.as_ref().is_some_and(|next| new.add_to_filter(next))
+        {
+            self.rebuild_request.notify_one();
+        }
         state.latest_seconds[shard_index] =
             state.latest_seconds[shard_index].max(Some(erase_seconds));
         self.empty_from_ms.fetch_max(new.get_erase_ms().saturating_add(1), Ordering::SeqCst);
@@ -158,6 +194,37 @@ impl BlockFilter {
             state.shards[shard_index] = None;
             state.reservation.shrink(former_bytes);
             self.empty_from_ms.store(u64::MAX, Ordering::SeqCst);
+        }
+    }
+
+    /// Replaces the position filter by one of the table's keys, with capacity for as many more.
+    /// The former one stays if `pool` or the table lacks what that needs.
+    pub(super) async fn rebuild_position_filter(&self, pool: &MemoryPool) {
+        let Some(next) = self.start_rebuild(pool) else { return };
+        for shard_index in 0..SHARD_COUNT {
+            self.copy_shard(shard_index, &next);
+            yield_if_due(self.get_shard_bytes()).await;
+        }
+        self.finish_rebuild();
+    }
+
+    fn start_rebuild(&self, pool: &MemoryPool) -> Option<Arc<PositionFilter>> {
+        let key_count: usize = self.state.lock().shards.iter().flatten().map(HashTable::len).sum();
+        let next = Arc::new(PositionFilter::try_with_capacity(pool, 2 * key_count)?);
+        self.state.lock().next_positions = Some(next.clone());
+        Some(next)
+    }
+
+    fn copy_shard(&self, shard_index: usize, next: &PositionFilter) {
+        let state = self.state.lock();
+        next.raise_complete_time(state.complete_from_ms);
+        state.shards[shard_index].iter().flatten().for_each(|key| _ = key.add_to_filter(next));
+    }
+
+    fn finish_rebuild(&self) {
+        let mut state = self.state.lock();
+        if let Some(next) = state.next_positions.take().filter(|_| !state.has_discarded_shard()) {
+            self.positions.store(next);
         }
     }
 
@@ -224,6 +291,7 @@ impl BlockFilter {
 #[cfg(test)]
 mod tests {
     use tierkv_format::key::get_table_hash;
+    use tierkv_format::ledger::{LedgerKey, PositionHasher};
 
     use super::*;
 
@@ -261,6 +329,53 @@ mod tests {
         (0..SHARD_COUNT).for_each(|index| filter.finish_cleanup(index, 0, 5000));
         assert!(filter.may_contain(early, 5000) && !filter.may_contain(early, 5001));
         assert!(filter.may_contain_any(9000) && filter.may_contain(late, 9000));
+    }
+
+    fn create_hash(index: u64) -> PositionHash {
+        PositionHasher::new(&LedgerKey::from_secret(b"secret")).hash_position(index)
+    }
+
+    fn add_hashed_keys(filter: &BlockFilter, indexes: std::ops::Range<u64>) {
+        for index in indexes {
+            let position_hash = Some(create_hash(index));
+            filter.set_entry(
+                create_digest(index),
+                LedgerEntry { position_hash, ..create_entry(5000, false) },
+            );
+        }
+    }
+
+    #[test]
+    fn position_filter_keeps_the_keys_erased_during_its_rebuild_and_excludes_most_others() {
+        let pool = MemoryPool::new(1 << 20);
+        let filter = BlockFilter::new(&pool);
+        filter.finish_load(0);
+        add_hashed_keys(&filter, 0..1000);
+        let next = filter.start_rebuild(&pool).unwrap();
+        (0..SHARD_COUNT).for_each(|index| filter.copy_shard(index, &next));
+        add_hashed_keys(&filter, 1000..1500);
+        filter.finish_rebuild();
+        add_hashed_keys(&filter, 1500..2000);
+        let may_contain = |index: &u64| filter.may_contain_position(create_hash(*index), 0);
+        assert_eq!((0..2000).filter(may_contain).count(), 2000);
+        assert!((2000..12_000).filter(may_contain).count() < 500);
+    }
+
+    #[tokio::test]
+    async fn position_filter_excludes_nothing_while_it_lacks_a_blocked_key() {
+        let pool = MemoryPool::new(1 << 20);
+        let filter = BlockFilter::new(&pool);
+        let may_contain = |start_ms| filter.may_contain_position(create_hash(9), start_ms);
+        add_hashed_keys(&filter, 0..1);
+        filter.rebuild_position_filter(&pool).await;
+        assert!(may_contain(9000));
+        filter.finish_load(1000);
+        filter.rebuild_position_filter(&pool).await;
+        assert!(may_contain(999) && !may_contain(1000));
+        filter.merge_entry(create_digest(9), create_entry(3000, false));
+        assert!(may_contain(3000) && !may_contain(3001));
+        filter.rebuild_position_filter(&pool).await;
+        assert!(may_contain(3000) && !may_contain(3001));
     }
 
     #[test]

@@ -158,7 +158,7 @@ impl Namespace {
             let settings_change = self.engine.wait_for_settings_change();
             while self.retry_until_done("loading erase blocks", load).await {}
             let interval = get_cleanup_interval(self.engine.get_settings().erase_block);
-            if timeout(interval, settings_change).await.is_ok() {
+            if self.resize_position_filter_until(timeout(interval, settings_change)).await.is_ok() {
                 continue;
             }
             if filter.get_shard_bytes() > 0 {
@@ -166,6 +166,19 @@ impl Namespace {
             }
             if filter.has_discarded_shard() && pool.get_used_bytes() < pool.get_limit_bytes() / 2 {
                 filter.restore_shards();
+            }
+        }
+    }
+
+    /// Rebuilds the position filter now and whenever it is full, until `end` is ready.
+    async fn resize_position_filter_until<T>(&self, end: impl Future<Output = T>) -> T {
+        let (filter, mut end) = (self.ledger.get_block_filter(), std::pin::pin!(end));
+        loop {
+            filter.rebuild_position_filter(&self.engine.block_filter_memory).await;
+            tokio::select! {
+                biased;
+                output = &mut end => return output,
+                () = filter.rebuild_request.notified() => {}
             }
         }
     }

@@ -8,6 +8,7 @@ mod block_loader;
 mod evidence;
 mod expiry_entries;
 mod migrations;
+mod position_filter;
 mod timeline;
 mod tracked_imports;
 
@@ -20,7 +21,7 @@ pub use evidence::ErasureState;
 pub use expiry_entries::add_log_expiry_entries;
 use parking_lot::Mutex;
 use tierkv_format::erase_index::EraseIndexRange;
-use tierkv_format::ledger::{LedgerEntry, LedgerInfo, LedgerKey};
+use tierkv_format::ledger::{LedgerEntry, LedgerInfo, LedgerKey, PositionHash, PositionHasher};
 use tierkv_format::{ClusterRecord, Feature, Manifest, NamespaceId, Position, Record};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_tree::LogContent;
@@ -36,6 +37,7 @@ use crate::namespace::Namespace;
 pub(crate) struct Ledger {
     engine: Arc<Engine>,
     key: LedgerKey,
+    position_hasher: PositionHasher,
     block_filter: Arc<BlockFilter>,
     index_range: EraseIndexRange,
     /// False until both manifest objects require [`Feature::DeletionLedger`].
@@ -107,6 +109,7 @@ impl Ledger {
         Arc::new(Self {
             engine,
             key,
+            position_hasher: PositionHasher::new(&key),
             barrier_count,
             block_filter,
             index_range: EraseIndexRange::new(slot_map, manifest.namespace as NamespaceId),
@@ -129,6 +132,11 @@ impl Ledger {
     #[inline]
     pub fn get_block_filter(&self) -> &BlockFilter {
         &self.block_filter
+    }
+
+    #[inline]
+    pub fn hash_position(&self, position: Position) -> PositionHash {
+        self.position_hasher.hash_position(position)
     }
 
     pub fn get_index_range(&self) -> EraseIndexRange {

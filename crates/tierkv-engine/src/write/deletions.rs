@@ -155,9 +155,17 @@ impl Transaction<'_> {
         let receipt_ms = (deletion == Deletion::Erase).then_some(self.get_time_ms());
         // The summary also stands for the fields that clients have deleted.
         let mirror_id = self.deletions.mirror_id.filter(|_| deletion != Deletion::AnyField);
+        let ledger = self.deletions.ledger;
+        let position_hash = (deletion == Deletion::Erase && ledger.has_erase_blocks())
+            .then(|| ledger.hash_position(key.position));
         // The batch sets its number when it takes the record.
-        let entry =
-            LedgerEntry { batch: u64::MAX, receipt_ms, mirror_id, ..LedgerEntry::default() };
+        let entry = LedgerEntry {
+            batch: u64::MAX,
+            receipt_ms,
+            mirror_id,
+            position_hash,
+            ..LedgerEntry::default()
+        };
         let entry_key = ledger_key.compute_entry_key(key, deletion);
         self.add_write(entry.to_record(entry_key.view()));
         if deletion == Deletion::Erase {
