@@ -52,3 +52,8 @@ whether the disk or the CPU was slow. A pipeline has at most 512. The limit is n
 | 2 s on four cores: store reads per 100 fetches, in the two phases of 15 s after the stall's | 37.6, 17.5 | 0, 0 |
 | 3 s on two cores: the same, in three phases of 12 s | 19.1, 8.4, **57.2** | 0, 0, 0.06 |
 | 3 s on two cores: failed reads, and writes with `INDETERMINATE` | 17,404; 2,175 | 9,644; 4,939 |
+| A loop device frozen for 3 s, whose queue another process has filled: slowest RAM hit | 2,979 ms | 10 ms; 5 ms with AIO |
+| The same: slowest fetch of 20 SSD rows, at about 7,000 reads/s | 3,050 ms | 280 ms; 289 ms with AIO |
+
+Failures a minute after a stall did not recur in three runs of the old code, and the run that had them left no logs. In each, the store reads lasted to the end, up to 75 s after the stall.
+That run had its sweeps turned off, so nothing reloaded its lost rows, and up to 13% CPU steal. We infer that the store reads kept its cores saturated.

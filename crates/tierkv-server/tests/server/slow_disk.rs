@@ -33,8 +33,15 @@ async fn one_large_mget_does_not_overload_the_ssd() {
         let keys = Vec::from_iter((0..ROW_COUNT).map(|row| format!("{hash_tag}{row}")));
         let value = "v".repeat(200);
         let node = start_node_with_rows(&keys, &value).await;
-        let service_time = Duration::from_micros(200);
-        node.disk.set_faults(DiskFaults { service_time, ..DiskFaults::default() });
+        let latency = Duration::from_millis(1);
+        node.disk.set_faults(DiskFaults { latency, ..DiskFaults::default() });
+        // The node loses its core for 30 ms at a time, which lowers the rate of completed reads.
+        tokio::spawn(async move {
+            for _ in 0..15 {
+                sleep(latency).await;
+                tokio::time::advance(Duration::from_millis(30)).await;
+            }
+        });
         let reply = node.connect_to_port(port).call(&format!("MGET {}", keys.join(" "))).await;
         assert_eq!(reply.matches(&value).count(), ROW_COUNT, "{reply:.100}");
         let statistics = node.engine.get_tree_context().disk_cache.get_statistics();

@@ -97,6 +97,10 @@ async fn compaction_step_during_a_stall_keeps_the_hot_rows() {
     let edit = edit.unwrap().unwrap();
     harness.publish(&edit);
     harness.context.disk_cache.retire_segments(NAMESPACE, &edit.removed);
-    sleep(Duration::from_secs(20)).await;
+    // This backfill displaces all rows that count as unread.
+    for rows in create_strings(20_000..28_000, &"v".repeat(570)).chunks(400) {
+        harness.flush(rows.to_vec()).await;
+        sleep(Duration::from_secs(1)).await;
+    }
     assert_eq!(harness.count_gets(&hot_rows).await, 0);
 }
