@@ -8,6 +8,7 @@ use futures::FutureExt;
 use smallvec::smallvec;
 use tierkv_cache::{AccessKind, Guard, Lookup, RowRead};
 use tierkv_format::{Key, RecordKind, RecordRef};
+use tierkv_runtime::DiskReadGuard;
 use tierkv_runtime::instrument::record_probe;
 use tierkv_tree::StartedLookup;
 use tokio::time::Instant;
@@ -29,6 +30,7 @@ pub struct RowLoad {
     runs: Runs,
     /// It is not disputed.
     time: TimeBounds,
+    _guard: DiskReadGuard,
 }
 
 impl RowLoad {
@@ -62,16 +64,21 @@ impl Namespace {
         let runs = self.rows.get_runs(snapshot).ok()?.filter(|_| self.is_serving())?;
         Some(match runs.tree.start_lookup(key.position, may_load)? {
             StartedLookup::Absent => DirectRead::Absent,
-            StartedLookup::Reading(read) => DirectRead::Loading(RowLoad { read, runs, time }),
+            StartedLookup::Reading(read) => DirectRead::Loading(RowLoad {
+                read,
+                runs,
+                time,
+                _guard: DiskReadGuard::register_read(),
+            }),
         })
     }
 
-    /// Caches the loaded row of `key`, and returns the result of `render` for it and the time of the
+    /// Offers the loaded row of `key` to RAM, and returns the result of `render` for it and the time of the
     /// read. Returns `None` if the read needs [`Self::resume_read`].
     #[inline]
     pub fn try_finish_read<T>(
         &self,
-        RowLoad { read, runs, time }: &mut RowLoad,
+        RowLoad { read, runs, time, .. }: &mut RowLoad,
         key: Key<'_>,
         mut render: impl FnMut(Option<RecordRef<'_>>, u64) -> T,
     ) -> Option<T> {
@@ -80,7 +87,9 @@ impl Namespace {
             let kind = record.get_kind();
             (kind != RecordKind::Damaged && !record.has_expired_data(time.now_ms)).then(|| {
                 record_probe("engine.direct_read_finished");
-                self.rows.fill_row(runs, record);
+                if self.engine.get_row_cache().should_admit_ssd_row(key.position, time.now_ms) {
+                    self.rows.fill_row(runs, record);
+                }
                 render((kind != RecordKind::Tombstone).then_some(record), time.now_ms)
             })
         })
@@ -89,7 +98,7 @@ impl Namespace {
     /// Converts the `load` of `key`, which began at `start_time`, to the result of [`Self::read`].
     pub fn resume_read(self: &Arc<Self>, load: RowLoad, key: Key<'_>, start_time: Instant) -> Read {
         record_probe("engine.direct_read_resumed");
-        let (RowLoad { read, runs, time }, key) = (load, key.to_owned_key());
+        let (RowLoad { read, runs, time, .. }, key) = (load, key.to_owned_key());
         let (namespace, deadline) =
             (self.clone(), start_time + self.engine.config.read_timeout.get());
         let load = async move {

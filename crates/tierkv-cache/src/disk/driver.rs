@@ -26,7 +26,7 @@ use super::{PageBuffer, ReadMethod};
 
 pub(super) const MAX_READS_IN_FLIGHT: usize = 192;
 /// A wide fetch submits this many reads at a time, so that the device works during its other lookups.
-const MAX_UNSUBMITTED_COUNT: usize = 32;
+const MAX_UNSUBMITTED_COUNT: usize = 8;
 
 /// The token of a finished read, and its byte count or negated error number.
 pub(super) type Completion = (usize, i64);

@@ -188,10 +188,13 @@ async fn calling_thread_passes_no_read_to_the_device() {
         let text = std::fs::read_to_string(path).unwrap();
         text.lines().find_map(|line| line.strip_prefix("read_bytes: ")).unwrap().parse().unwrap()
     };
+    let is_on_device = |path: &&str| {
+        rustix::fs::statfs(*path).is_ok_and(|status| status.f_type != libc::TMPFS_MAGIC)
+    };
+    let parent = ["/var/tmp", env!("CARGO_MANIFEST_DIR")].into_iter().find(is_on_device);
     for read_method in [ReadMethod::IoUring, ReadMethod::Aio] {
-        // The default temporary directory may be in RAM.
-        let program = std::env::current_exe().unwrap();
-        let directory = tempfile::tempdir_in(program.parent().unwrap()).unwrap();
+        let directory =
+            tempfile::tempdir_in(parent.expect("both directories are on tmpfs")).unwrap();
         let file = LocalDisk::new(directory.path(), read_method).create_file("a").await.unwrap();
         file.write_pages(0, PageBuffer::from_padded(b"page")).await.unwrap();
         let initial_bytes =

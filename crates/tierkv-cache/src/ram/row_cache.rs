@@ -12,6 +12,7 @@ use tierkv_format::{NamespaceId, Position, RecordRef, SlotMap};
 use tierkv_runtime::instrument::record_probe;
 use tierkv_runtime::{Env, Task, TaskClass, yield_if_due};
 use tokio::sync::Notify;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::reclaim::{Guard, Reclaimer};
 use super::row_index::{FillVersion, RowIndex};
@@ -24,7 +25,9 @@ const RETRY_DELAY: Duration = Duration::from_millis(10);
 /// The eviction steps that one fill runs at most. A background task runs the rest.
 const MAX_INLINE_STEP_COUNT: usize = 16;
 /// Fills leave this much excess to the background task, so that a fetch's reply precedes its evictions.
-const MAX_DEFERRED_EVICTION_BYTES: usize = 256 << 10;
+const MAX_DEFERRED_EVICTION_BYTES: usize = 8 << 20;
+/// A full cache takes one of this many rows that were read from the SSD.
+const SSD_ROWS_PER_FILL: u64 = 8;
 /// Fills stop while this much, or an eighth of the capacity, is removed but not freed.
 const MIN_RECLAIM_BACKLOG_BYTES: usize = 32 << 20;
 
@@ -283,6 +286,14 @@ impl RowCache {
         self.has_reused_row(guard, record.get_position(), |cached| cached == record)
     }
 
+    /// Returns whether a row that was read from the SSD at `now_ms` is worth a fill and an eviction. Most
+    /// are not read again in time, and one that is read often is soon chosen.
+    #[inline]
+    pub fn should_admit_ssd_row(&self, position: Position, now_ms: u64) -> bool {
+        !self.state.usage.is_nearly_full()
+            || xxh3_64_with_seed(&position.to_le_bytes(), now_ms).is_multiple_of(SSD_ROWS_PER_FILL)
+    }
+
     /// Caches a copy of `record`, which was loaded from the sorted runs of `version`, if there is room.
     /// Returns false if a later write may have replaced it.
     pub fn fill(&self, index: &RowIndex, version: FillVersion, record: RecordRef<'_>) -> bool {
@@ -299,7 +310,7 @@ impl RowCache {
         let row = has_room.then(|| OwnedRow::from_record(record));
         let is_current = row.is_none_or(|row| index.update(|index| index.fill(row, version)));
         let excess_bytes = self.state.usage.get_excess_bytes();
-        if excess_bytes > MAX_DEFERRED_EVICTION_BYTES.min(capacity_bytes / 16) {
+        if excess_bytes > MAX_DEFERRED_EVICTION_BYTES.min(capacity_bytes / 8) {
             self.start_eviction();
         } else if excess_bytes > 0 {
             self.state.eviction_needed.notify_one();

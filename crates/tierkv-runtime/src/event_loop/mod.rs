@@ -2,6 +2,7 @@
 //! tasks of the node. See `journal/event-loops.md`.
 
 mod backlog;
+mod disk_wait;
 mod run_queue;
 mod scheduler;
 mod socket_wait;
@@ -19,6 +20,7 @@ use tokio::sync::mpsc;
 use tokio::task::spawn_local;
 
 pub use self::backlog::BacklogReport;
+pub use self::disk_wait::DiskReadGuard;
 use self::scheduler::Scheduler;
 pub use self::scheduler::{
     get_loop_task_time, record_loop_reads, set_loop_checkpoint, spawn_beside_caller,

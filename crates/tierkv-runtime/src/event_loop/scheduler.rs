@@ -12,6 +12,7 @@ use tokio::sync::Notify;
 use tokio::task::coop::has_budget_remaining;
 
 use super::backlog::{Backlog, BacklogReport};
+use super::disk_wait::DiskWait;
 use super::run_queue::{QueueClass, RunQueue};
 use super::statistics::{EventLoopStatistics, LONG_SLICE, Recorder};
 use super::turns::{SLICE_DURATION, TurnPlanner};
@@ -138,19 +139,29 @@ impl Scheduler {
     pub fn attach_loop(self: Arc<Self>, loop_index: usize) -> impl Future<Output = ()> {
         CURRENT_LOOP.set(Some((self.clone(), loop_index)));
         async move {
-            let mut turns = TurnPlanner::default();
+            let (mut turns, mut disk_wait) = (TurnPlanner::default(), DiskWait::default());
             loop {
                 self.loops[loop_index].activated.notified().await;
-                self.run_until_idle(loop_index, &mut turns).await;
+                self.run_until_idle(loop_index, &mut turns, &mut disk_wait).await;
             }
         }
     }
 
-    async fn run_until_idle(&self, loop_index: usize, turns: &mut TurnPlanner) {
+    async fn run_until_idle(
+        &self,
+        loop_index: usize,
+        turns: &mut TurnPlanner,
+        disk_wait: &mut DiskWait,
+    ) {
         let state = &self.loops[loop_index];
         let mut wait_start = *state.activation_time.lock();
         let mut control_idle_time = wait_start;
         loop {
+            // After a timeout, the wait counts as the connections' time, so the tasks keep their share.
+            if let Some(duration) = disk_wait.wait_for_reads().await {
+                wait_start += duration;
+                run_connection_tasks(wait_start).await;
+            }
             let mut now = Instant::now();
             let connection_time = now - wait_start;
             let mut is_saturated = connection_time > SATURATED_ITERATION_DURATION;

@@ -4,10 +4,11 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tierkv_cache::{COLD_HEAT, DEAD_HEAT, UNREAD_HEAT};
 use tierkv_format::heat_summary::{HeatInfo, HeatSection};
-use tierkv_format::segment::Family;
+use tierkv_format::segment::{Family, FilterPage};
 use tierkv_format::{Position, RecordRef};
 use tierkv_runtime::instrument::record_probe;
 use tierkv_runtime::yield_if_due;
@@ -22,6 +23,16 @@ use crate::tree::Tree;
 /// The encoded sections that are compared at once: about 250,000 rows.
 const WINDOW_BYTES: usize = 512 << 10;
 const CONCURRENT_SEGMENT_COUNT: usize = 16;
+/// One random read costs about as much as this many more pages in a sequential one.
+const FILTER_PAGES_PER_READ: usize = 16;
+
+/// The reads of one segment's key filter from the SSD.
+#[derive(Default)]
+struct FilterReads {
+    page_read_count: usize,
+    /// All pages, once single ones have cost as much.
+    pages: Option<Bytes>,
+}
 
 /// How far the sweep of one summary has come.
 #[derive(Clone, Copy, Default)]
@@ -243,13 +254,15 @@ impl<'a> Sweep<'a> {
         }
         // With more rows than this, nearly every block is read, so a filter saves nothing.
         let dense_count = segment.summary.record_bytes as usize / source.context.config.block_bytes;
+        let mut filter_reads = FilterReads::default();
         for index in find_indexes(&positions) {
             let is_needed = match rows[index].state {
                 _ if rows[index].heat < min_heat => false,
                 RowState::Unchecked { position, run_index }
                     if target.run_index < run_index as usize =>
                 {
-                    needed_indexes.len() > dense_count || self.may_contain(target, position).await
+                    needed_indexes.len() > dense_count
+                        || self.may_contain(target, position, &mut filter_reads).await
                 }
                 state => state == RowState::Missing,
             };
@@ -280,7 +293,12 @@ impl<'a> Sweep<'a> {
     }
 
     /// Returns false if a filter of `target`, in RAM or on the SSD, excludes `position`.
-    async fn may_contain(&self, target: &Target, position: Position) -> bool {
+    async fn may_contain(
+        &self,
+        target: &Target,
+        position: Position,
+        reads: &mut FilterReads,
+    ) -> bool {
         let (source, segment) = (&self.tree.source, &target.segment);
         let run = &self.tree.runs[target.run_index];
         if self.tree.find_probable_segments(run, std::iter::once(position))[0] != Some(segment.id) {
@@ -297,6 +315,24 @@ impl<'a> Sweep<'a> {
         let Some(filter) = segment.get_filter(Family::from_position(position)) else {
             return false;
         };
+        if Family::from_position(position) == Family::Key {
+            if reads.page_read_count == filter.page_count as usize / FILTER_PAGES_PER_READ {
+                let disk_cache = &source.context.disk_cache;
+                reads.pages =
+                    disk_cache.get_metadata(source.namespace, segment.id, filter.offset).await;
+            }
+            reads.page_read_count += 1;
+            if let Some(pages) = &reads.pages {
+                let page = FilterPage::decode_from_pages(
+                    segment.id,
+                    filter,
+                    filter.find_page(position),
+                    pages,
+                );
+                yield_if_due(filter.page_bytes as usize).await;
+                return page.ok().is_none_or(|page| page.may_contain(position));
+            }
+        }
         source.probe_page(segment.id, filter, position).await != Some(false)
     }
 }

@@ -345,10 +345,10 @@ impl Run<'_> {
         let (addresses, credentials) =
             (deployment.addresses.clone(), deployment.credentials.clone());
         let server_ids = deployment.list_server_ids();
-        let count_hits = || {
+        let count_rows = || {
             let statuses =
                 addresses.iter().filter_map(|address| fetch_status(*address, &credentials));
-            statuses.map(|status| count_fetch_hits(&status)).sum()
+            count_fetched_rows(&Vec::from_iter(statuses))
         };
         let start_stall = || {
             std::thread::sleep(duration / STALL_DELAY_DIVISOR);
@@ -358,7 +358,7 @@ impl Run<'_> {
         std::thread::scope(|scope| {
             let stall_thread = has_stall.then(|| scope.spawn(start_stall));
             let roofline_thread = (roofline.as_mut())
-                .map(|roofline| scope.spawn(|| roofline.measure_latency(duration, count_hits)));
+                .map(|roofline| scope.spawn(|| roofline.measure_latency(duration, count_rows)));
             let trial = args.run_traffic(experiment, backfill_rows.clone(), backfill_count)?;
             join_thread(stall_thread).context("cannot start the disk stall")?;
             let roofline = join_thread(roofline_thread).context("a read of the roofline failed")?;
@@ -371,10 +371,15 @@ fn join_thread<T, E>(thread: Option<ScopedJoinHandle<'_, Result<T, E>>>) -> Resu
     thread.map(|thread| thread.join().expect("a thread of the phase panicked")).transpose()
 }
 
-/// Returns the rows that a node has found on its SSD for clients' reads.
-fn count_fetch_hits(status: &Value) -> f64 {
-    let get_counter = |name| status["disk_cache"][name].as_f64().unwrap_or(0.0);
-    get_counter("hits_total") - get_counter("load_hits_total")
+/// Returns the rows that clients' reads have found on the nodes' SSDs, and all rows that they asked for.
+fn count_fetched_rows(statuses: &[Value]) -> [f64; 2] {
+    let sum_counter = |section: &str, name: &str| -> f64 {
+        statuses.iter().filter_map(|status| status[section][name].as_f64()).sum()
+    };
+    [
+        sum_counter("disk_cache", "hits_total") - sum_counter("disk_cache", "load_hits_total"),
+        sum_counter("row_cache", "hits_total") + sum_counter("row_cache", "misses_total"),
+    ]
 }
 
 /// Returns the bytes that the nodes have downloaded since their start, divided by those of their tables.

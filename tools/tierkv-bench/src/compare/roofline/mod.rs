@@ -78,21 +78,21 @@ impl Roofline {
     }
 
     /// Reads in each of its slots that ends within `duration`, and returns `None` if there was none.
-    /// `count_hits` returns the total of the rows that the nodes have found on their SSDs for fetches.
+    /// `count_rows` returns the totals of the rows that fetches found on the nodes' SSDs, and of all their rows.
     pub fn measure_latency(
         &mut self,
         duration: Duration,
-        count_hits: impl Fn() -> f64,
+        count_rows: impl Fn() -> [f64; 2],
     ) -> io::Result<Option<RooflineResult>> {
-        let (initial_hit_count, start_time) = (count_hits(), read_monotonic_clock());
+        let ([initial_hit_count, initial_row_count], start_time) =
+            (count_rows(), read_monotonic_clock());
         let (mut histogram, mut fetch_count, mut read_count) = (LatencyHistogram::default(), 0, 0);
         let mut slot = find_roofline_slot(start_time + SLOT_DURATION);
-        let mut generator_duration = Duration::ZERO;
         while slot.end <= start_time + duration {
             std::thread::sleep(slot.start.saturating_sub(read_monotonic_clock()) + GUARD_DURATION);
-            generator_duration += SLOT_DURATION.min(slot.start - start_time);
-            let row_count = self.pattern.rows_per_second * generator_duration.as_secs_f64();
-            let hit_share = (count_hits() - initial_hit_count) / row_count;
+            let [hit_count, row_count] = count_rows();
+            let hit_share =
+                (hit_count - initial_hit_count) / (row_count - initial_row_count).max(1.0);
             let times = read_monotonic_clock() + GUARD_DURATION..slot.end - GUARD_DURATION;
             let (planned_count, plans) = self.plan_reads(times, hit_share);
             for latency in self.run_reads(planned_count, &plans)? {
