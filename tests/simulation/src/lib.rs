@@ -5,6 +5,7 @@
 
 pub mod abandonment;
 pub mod client;
+mod collections;
 pub mod damage_oracle;
 pub mod erasure;
 mod expiring_rows;
@@ -144,6 +145,8 @@ pub async fn run_random_scenario(world: Arc<World>) {
         .then(|| world.spawn(expiry::run_expiry_clients(world.clone(), stop.clone())));
     let row_clients = (parameters.has_expiry_clients)
         .then(|| world.spawn(expiring_rows::check_expiring_rows(world.clone(), stop.clone())));
+    let collection_clients = (parameters.has_collections)
+        .then(|| world.spawn(collections::record_histories(world.clone(), stop.clone())));
     let marker_client = (parameters.has_markers)
         .then(|| world.spawn(MarkerClient::new(&world).run_until_stopped(stop.clone())));
     let import_client = (parameters.has_markers)
@@ -165,11 +168,15 @@ pub async fn run_random_scenario(world: Arc<World>) {
     let markers = futures::future::OptionFuture::from(marker_client).await;
     futures::future::OptionFuture::from(import_client).await;
     futures::future::OptionFuture::from(ingest_client).await;
+    let mut collections =
+        futures::future::OptionFuture::from(collection_clients).await.unwrap_or_default();
+    collections::check_histories(&world, &mut collections).await;
     memory::check_queues_drain(&world).await;
     match (parameters.epilogue, markers) {
         (Epilogue::WipeAll, _) => {
             recovery::check_scan(&world).await;
             recovery::check_durability(&world).await;
+            collections::check_histories(&world, &mut collections).await;
         }
         (Epilogue::AwaitErasure, Some(mut markers)) => {
             recovery::check_erasure(&world, &mut markers).await;

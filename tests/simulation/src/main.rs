@@ -41,6 +41,9 @@ struct Arguments {
     /// Uses the default `erase_block` instead of 0s.
     #[arg(long)]
     erase_blocks: bool,
+    /// Adds clients of sorted sets, sets, lists and wide hashes.
+    #[arg(long)]
+    collections: bool,
     /// Runs each seed twice, and fails if the runs differ.
     #[arg(long)]
     replay: bool,
@@ -91,6 +94,9 @@ fn main() -> ExitCode {
         parameters.has_ingests |= arguments.ingests;
         if arguments.erase_blocks {
             parameters = parameters.with_erase_blocks(seed);
+        }
+        if arguments.collections {
+            parameters = parameters.with_collections();
         }
         run_scenario(seed, parameters, bug, run_random_scenario)
     };

@@ -67,6 +67,7 @@ pub struct Parameters {
     /// Whether a client deletes marker values and searches for them.
     pub has_markers: bool,
     pub has_ingests: bool,
+    pub has_collections: bool,
 
     pub fault_kinds: Vec<FaultKind>,
     pub fault_duration: Duration,
@@ -122,6 +123,7 @@ impl Parameters {
             max_think_time: Duration::from_millis(100),
             has_markers: false,
             has_ingests: false,
+            has_collections: false,
             fault_kinds: Vec::new(),
             fault_duration: Duration::ZERO,
             mean_fault_interval: Duration::from_secs(1),
@@ -216,6 +218,12 @@ impl Parameters {
             self.node.engine.block_filter_bytes = 100;
         }
         self
+    }
+
+    /// Adds the clients of collections and wide hashes, whose model has no FLUSHALL.
+    pub fn with_collections(mut self) -> Self {
+        self.node.server.allow_flush = false;
+        Self { has_collections: true, ..self }
     }
 
     pub fn has_erase_blocks(&self) -> bool {

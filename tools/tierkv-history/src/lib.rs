@@ -3,7 +3,8 @@
 //! Each key must be linearizable, starting absent. That one property covers durability, deletes that stay deleted,
 //! expiry that stays expired, refusals that are not applied, and request IDs that apply exactly once. To check a
 //! transaction, write one value to several keys, record them as one key, and record a read that finds them different
-//! as [`Response::Invalid`]. [`expiring_row`] checks TTL changes and field expiry.
+//! as [`Response::Invalid`]. [`expiring_row`] checks TTL changes and field expiry, and [`collection`] checks
+//! sorted sets, sets, lists and wide hashes.
 //!
 //! ```
 //! use tierkv_history::{Event, Operation, Options, Outcome::Completed, Response, ViolationKind, check_history};
@@ -19,8 +20,10 @@
 #![forbid(unsafe_code)]
 
 mod call;
+pub mod collection;
 mod event;
 pub mod expiring_row;
+mod row_search;
 mod search;
 mod violation;
 

@@ -21,6 +21,7 @@ use crossbeam_utils::CachePadded;
 use tierkv_format::key::get_table_hash;
 use tierkv_format::record::RecordPatch;
 use tierkv_format::{Key, Position};
+use tierkv_runtime::instrument::is_bug_planted;
 
 use super::buckets::{Bucket, Buckets, Slot, SlotIndex};
 use super::prefetch::{AppendHint, CACHE_LINE_BYTES, prefetch_line, preload_value};
@@ -508,8 +509,10 @@ impl LockedTable<'_> {
 
     /// Changes the newest version in place. Returns false if it is published or shared.
     pub fn try_patch(&mut self, entry: Entry, patch: &RecordPatch) -> bool {
-        self.get_newest(entry).get_batch() > self.get_published_batch()
-            // SAFETY: Only a holder of the lock can borrow an unpublished version.
+        (self.get_newest(entry).get_batch() > self.get_published_batch()
+            || is_bug_planted("patch_changes_committed_pages"))
+            // SAFETY: Only a holder of the lock can borrow an unpublished version. The bug is planted
+            // only in the simulation, which has one thread.
             && unsafe { get_link(self.get_slot(entry)).try_patch(patch) }
     }
 

@@ -16,7 +16,7 @@ use tierkv_cache::{LockedIndex, OwnedRow, RowCache, RowIndex};
 use tierkv_format::edit::replay_edit;
 use tierkv_format::key::is_request;
 use tierkv_format::{Manifest, NamespaceId, Position, RecordKind, RecordRef, SlotMap};
-use tierkv_runtime::instrument::record_probe;
+use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_runtime::yield_if_due;
 use tierkv_tree::{LogContent, Tree};
 
@@ -221,6 +221,17 @@ fn replay_record(index: &LockedIndex<'_, '_>, record: RecordRef<'_>) -> OwnedRow
         tracing::error!(%error, "cannot replay an edit; its key returns CORRUPT until it is replaced");
         record.mark_as_damaged().expect("an edit is not marked")
     });
+    let is_paged = resolved.view().get_paged_value().is_some();
+    if is_paged {
+        record_probe("engine.paged_edit_replayed");
+    }
+    let resolved = match base.map(|row| row.get_record()) {
+        Some(base) if is_bug_planted("replay_skips_paged_edit") && is_paged => base.to_record(),
+        Some(base) if is_bug_planted("replay_keeps_base_expiry") => {
+            resolved.view().copy_value(record.get_key(), base.get_expiry())
+        }
+        _ => resolved,
+    };
     OwnedRow::from_record(resolved.view())
 }
 

@@ -341,6 +341,16 @@ impl Batch {
     ) -> Result<usize, OwnedRow> {
         let key_bytes = smallvec::SmallVec::<[u8; 64]>::from_slice(record.get_key().bytes);
         let key = Key { position: record.get_position(), bytes: &key_bytes };
+        if is_bug_planted("patch_changes_committed_pages")
+            && record.view().get_paged_value().is_some()
+        {
+            let row = OwnedRow::from_patched_record(record, patch);
+            index.update(|index| {
+                let batch = index.get_newest(key).0.into_row().map(|row| row.get_batch());
+                batch.into_iter().for_each(|batch| _ = index.try_patch(key, patch, batch));
+            });
+            return Err(row);
+        }
         let try_patch = |index: &mut LockedIndex<'_, '_>| {
             let label = match index.get_newest(key).0 {
                 Lookup::Found(row)

@@ -13,6 +13,7 @@ use tierkv_format::paged::PagedValue;
 use tierkv_format::record::{MAX_KEY_BYTES, MAX_VALUE_BYTES, RecordPatch};
 use tierkv_format::{Expiry, FeatureSet, Key, Position, Record, RecordKind, RecordRef};
 use tierkv_runtime::MemoryPool;
+use tierkv_runtime::instrument::is_bug_planted;
 
 use super::batch::{MAX_COPIED_BYTES, get_memory_bytes};
 use super::blocks::Blocks;
@@ -97,7 +98,9 @@ impl Version {
     /// Returns the difference after another write, which [`Transaction::record_edit`] can complete.
     #[inline]
     fn continue_difference(&mut self) -> Option<Difference> {
-        let difference = self.difference.take().filter(|difference| difference.is_complete)?;
+        let difference = (self.difference.take()).filter(|difference| {
+            difference.is_complete || is_bug_planted("edit_ignores_overwrite")
+        })?;
         Some(Difference { is_complete: false, ..difference })
     }
 
@@ -414,12 +417,13 @@ impl<'a> Transaction<'a> {
         let Some(index) = self.try_find_version(key) else { return };
         let (version, changes) = (&mut self.versions[index], &mut self.changes);
         let Some(difference) = &mut version.difference else { return };
-        if difference.changes.is_empty() {
+        if difference.changes.is_empty() || is_bug_planted("edit_omits_earlier_commands") {
             difference.changes = changes.len()..changes.len();
         }
         let max_bytes = (version.content.get_length() / 2).saturating_sub(difference.changes.len());
         difference.is_complete = editor.is_none_or(|editor| {
-            let is_appended = difference.changes.end == changes.len()
+            let is_appended = (difference.changes.end == changes.len()
+                || is_bug_planted("edit_includes_other_key"))
                 && editor.append_changes(changes, max_bytes);
             difference.changes.end = changes.len();
             is_appended

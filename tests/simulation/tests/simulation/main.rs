@@ -4,6 +4,7 @@
 
 mod abandoned_writes;
 mod clocks;
+mod collections;
 mod delete_holds;
 mod direct_reads;
 mod erase_blocks;

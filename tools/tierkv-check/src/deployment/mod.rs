@@ -121,6 +121,7 @@ impl Deployment {
         let first_launcher = Launcher::new(first_binary, BUCKET, store_address);
         let namespace_count = args.namespaces.unwrap_or(3 * options.node_count).to_string();
         let mut init = first_launcher.create_command(&["init", "--namespaces", &namespace_count]);
+        init.args(args.old_binary.is_none().then_some("--unstable-features"));
         run_command(init.args(args.erase_block.iter().flat_map(|value| ["--erase-block", value])))?;
         let deployment = Self {
             _store_process: store_process,

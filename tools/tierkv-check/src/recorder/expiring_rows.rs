@@ -1,6 +1,6 @@
 //! Clients that record short histories of hashes whose TTLs change.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use tierkv_bench::topology::get_tag_slot;
 use tierkv_history::expiring_row::{ROW_CLIENTS, Role, RowEvent, RowOperation, RowOutcome};
@@ -65,8 +65,7 @@ impl ExpiringRow<'_> {
 /// Records one row after another until the recorder stops.
 pub fn record_row_histories(recorder: &Recorder) {
     while recorder.is_running() {
-        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-        let origin_ms = (now - recorder.start.elapsed()).as_millis() as u64;
+        let origin_ms = recorder.get_origin_ms();
         let key = format!("{}:row{}", recorder.key_prefix, recorder.allocate_id());
         let row = &ExpiringRow { recorder, key, origin_ms };
         let events = std::thread::scope(|scope| {

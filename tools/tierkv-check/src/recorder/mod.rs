@@ -1,5 +1,6 @@
 //! Clients that record what they send and what they get back.
 
+mod collections;
 mod expiring_rows;
 mod former_owner;
 mod keys;
@@ -11,7 +12,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread::Scope;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use rand::Rng;
@@ -57,6 +58,7 @@ pub struct Recorder {
     pub events: Mutex<Vec<Event>>,
     /// The events of each expiring row.
     pub row_histories: Mutex<Vec<Vec<RowEvent>>>,
+    pub collection_histories: Mutex<Vec<collections::CollectionHistory>>,
     /// What happened how often: error codes, and the situations that the check is meant to reach.
     pub counts: Mutex<BTreeMap<String, u64>>,
     /// Replies that contradict the interface whatever the history is.
@@ -103,6 +105,7 @@ impl Recorder {
             waiting_counts: Mutex::default(),
             events: Mutex::default(),
             row_histories: Mutex::default(),
+            collection_histories: Mutex::default(),
             counts: Mutex::default(),
             protocol_errors: Mutex::default(),
             misreads: target.store.as_ref().map(|store| store.misreads.clone()).unwrap_or_default(),
@@ -120,6 +123,7 @@ impl Recorder {
         }
         for _ in 0..CONCURRENT_ROW_COUNT {
             scope.spawn(|| expiring_rows::record_row_histories(self));
+            scope.spawn(|| collections::record_collection_histories(self));
         }
         for &address in &self.addresses {
             scope.spawn(move || former_owner::read_from_node(self, address));
@@ -146,6 +150,12 @@ impl Recorder {
 
     fn get_time_us(&self) -> u64 {
         self.start.elapsed().as_micros() as u64
+    }
+
+    /// Returns the Unix time at which [`Self::get_time_us`] is zero.
+    fn get_origin_ms(&self) -> u64 {
+        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        (now - self.start.elapsed()).as_millis() as u64
     }
 
     fn allocate_id(&self) -> u64 {

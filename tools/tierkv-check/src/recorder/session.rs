@@ -215,14 +215,9 @@ impl Recorder {
     ) -> Outcome {
         let code = get_error_code(message.as_bytes());
         self.increment_count(code);
-        let send_time = self.start + Duration::from_micros(start_us);
         match code {
-            "CORRUPT" if self.misreads.explains_reply(send_time) => Outcome::Refused,
             "CORRUPT" => {
-                self.corrupt_replies.lock().push(format!(
-                    "{:.3} {address}: {message}",
-                    self.start.elapsed().as_secs_f64()
-                ));
+                self.record_corrupt_reply(address, start_us, message);
                 Outcome::Refused
             }
             "MOVED" | "TRYAGAIN" | "OOM" | "UNAVAILABLE" => Outcome::Refused,
@@ -247,6 +242,13 @@ impl Recorder {
                 ));
                 Outcome::Unanswered
             }
+        }
+    }
+
+    pub(super) fn record_corrupt_reply(&self, address: SocketAddr, start_us: u64, message: &str) {
+        if !self.misreads.explains_reply(self.start + Duration::from_micros(start_us)) {
+            let seconds = self.start.elapsed().as_secs_f64();
+            self.corrupt_replies.lock().push(format!("{seconds:.3} {address}: {message}"));
         }
     }
 

@@ -12,7 +12,8 @@ use clap::ValueEnum;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tierkv_bench::report::format_counts;
-use tierkv_history::expiring_row::{RowEvent, check_row_history};
+use tierkv_history::collection::check_collection_history;
+use tierkv_history::expiring_row::check_row_history;
 use tierkv_history::{Event, Operation, Outcome, Response, check_history};
 use tierkv_testkit::client::Reply;
 use tierkv_testkit::ports::get_proxy_address;
@@ -63,7 +64,7 @@ pub fn run(args: &Args, report: &mut Report) -> anyhow::Result<()> {
         &recorder.protocol_errors.lock(),
     );
     report.add_figure("replies and situations", format_counts(&recorder.counts.lock()));
-    check_recorded_history(args, report, &recorder.events.lock(), &recorder.row_histories.lock())?;
+    check_recorded_history(args, report, &recorder)?;
     result
 }
 
@@ -115,7 +116,8 @@ fn run_phases(
         report.log_progress("restarting every node with an empty disk");
         deployment.restart_with_empty_caches()?;
         target.wait_until_settled()?;
-        let (_, failures) = read_keys(recorder, &keys);
+        let (_, mut failures) = read_keys(recorder, &keys);
+        failures.extend(recorder.read_collections());
         report.require_none("P1: every key is readable after the loss of all disks", &failures);
         check_verify_passes(report, deployment)?;
     }
@@ -234,6 +236,7 @@ fn read_keys(recorder: &Recorder, keys: &[Key]) -> (BTreeMap<u64, Response>, Vec
 
 fn check_progress(report: &mut Report, recorder: &Recorder, keys: &[Key], healed_at: Instant) {
     let (_, mut failures) = read_keys(recorder, keys);
+    failures.extend(recorder.read_collections());
     // Unused keys, so that the final values of the others survive for the later phases.
     let unused_keys: Vec<_> =
         (0..256).map(|offset| recorder.create_key((1 << 40) + offset)).collect();
@@ -328,9 +331,9 @@ fn check_damaged_segments(
 fn check_recorded_history(
     args: &Args,
     report: &mut Report,
-    events: &[Event],
-    row_histories: &[Vec<RowEvent>],
+    recorder: &Recorder,
 ) -> anyhow::Result<()> {
+    let (events, row_histories) = (&*recorder.events.lock(), recorder.row_histories.lock());
     let count_events =
         |is_match: fn(&Event) -> bool| events.iter().filter(|event| is_match(event)).count();
     let read_count = count_events(|event| event.operation == Operation::Read);
@@ -352,6 +355,7 @@ fn check_recorded_history(
         "P2, P3: TTL changes and field expiry are linearizable",
         &Vec::from_iter(row_violations),
     );
+    check_collections(report, recorder, &options);
     let violations = check_history(events, &options);
     report.require_none("P1-P5, P7: the history is linearizable", &violations);
     let failed_keys: BTreeSet<_> = violations.iter().map(|violation| violation.event.key).collect();
@@ -360,6 +364,28 @@ fn check_recorded_history(
         events.iter().filter(|event| failed_keys.contains(&event.key)),
     )?;
     args.history_file.as_ref().map_or(Ok(()), |path| write_events(path, events.iter()))
+}
+
+fn check_collections(report: &mut Report, recorder: &Recorder, options: &tierkv_history::Options) {
+    let histories = recorder.collection_histories.lock();
+    let list_events = || histories.iter().flat_map(|history| &history.events);
+    let completed_count = list_events().filter(|event| event.outcome.is_completed()).count();
+    let uncertain_count = list_events().filter(|event| event.is_uncertain_write()).count();
+    report.require(
+        "the histories of collections have acknowledged writes",
+        list_events().any(|event| event.outcome.is_completed() && event.operation.id.is_some()),
+        format!(
+            "{} histories, {completed_count} replies, {uncertain_count} uncertain writes",
+            histories.len()
+        ),
+    );
+    let violations = histories
+        .iter()
+        .filter_map(|history| check_collection_history(&history.events, options).err());
+    report.require_none(
+        "P1-P3, P7: collections and wide hashes are linearizable",
+        &Vec::from_iter(violations),
+    );
 }
 
 fn write_events<'a>(path: &Path, events: impl Iterator<Item = &'a Event>) -> anyhow::Result<()> {

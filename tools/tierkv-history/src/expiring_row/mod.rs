@@ -6,10 +6,11 @@
 
 mod operation;
 mod row;
-mod search;
 
 pub use operation::RowOperation;
-pub use search::check_row_history;
+
+use crate::Options;
+use crate::row_search::{ModelOperation, find_order};
 
 const FIELD_COUNT: usize = 3;
 
@@ -28,12 +29,18 @@ pub const ROW_CLIENTS: [(Role, usize); 4] =
 pub enum RowOutcome {
     /// The numbers in the reply, with 0 for nil.
     Completed(Vec<i64>),
+    /// A repeat of the request ID said that it had run, without its reply.
+    Applied,
     Refused,
     /// Applies at any later time, or never.
     Uncertain,
 }
 
 impl RowOutcome {
+    pub fn is_completed(&self) -> bool {
+        matches!(self, Self::Completed(_) | Self::Applied)
+    }
+
     pub fn from_error(message: &str) -> Self {
         if message.starts_with("INDETERMINATE") { Self::Uncertain } else { Self::Refused }
     }
@@ -41,17 +48,28 @@ impl RowOutcome {
 
 /// One command. See [`crate::Event`] for the times.
 #[derive(Clone, Debug)]
-pub struct RowEvent {
+pub struct RowEvent<O = RowOperation> {
     pub start_us: u64,
     pub end_us: u64,
     /// Completed events with the same ID apply in the order of the history.
     pub pipeline_id: u64,
-    pub operation: RowOperation,
+    pub operation: O,
     pub outcome: RowOutcome,
 }
 
-impl RowEvent {
+impl<O: ModelOperation> RowEvent<O> {
     pub fn is_uncertain_write(&self) -> bool {
         self.outcome == RowOutcome::Uncertain && !self.operation.is_read()
     }
+}
+
+/// Checks the history of a row that starts absent. The error describes the whole history.
+///
+/// # Panics
+/// If `history` has over 128 events.
+pub fn check_row_history(history: &[RowEvent], options: &Options) -> Result<(), String> {
+    find_order::<row::Row>(history, options).map_err(|kind| {
+        let lines = Vec::from_iter(history.iter().map(|event| format!("{event:?}")));
+        format!("{kind:?} history of an expiring row:\n    {}", lines.join("\n    "))
+    })
 }

@@ -1,6 +1,7 @@
 //! The commands of a row's history, and their random choice.
 
 use super::{FIELD_COUNT, Role};
+use crate::row_search::ModelOperation;
 
 /// About two commits, so that data often expires while a write to it is queued.
 const MAX_TTL_MS: u64 = 250;
@@ -64,10 +65,6 @@ impl RowOperation {
             }
         };
         (0..length).map(draw_operation).collect()
-    }
-
-    pub(super) fn is_read(self) -> bool {
-        matches!(self, Self::ReadRow | Self::ReadField { .. } | Self::CountFields)
     }
 
     /// Returns the command, with spaces between its arguments. `origin_ms` is the Unix time at which
@@ -134,10 +131,6 @@ impl RowOperation {
         }
     }
 
-    pub(super) fn get_expiry_ms(mut self) -> Option<u64> {
-        self.get_expiry_mut().copied()
-    }
-
     pub(super) fn get_expiry_mut(&mut self) -> Option<&mut u64> {
         match self {
             Self::SetField { expiry_ms, .. }
@@ -145,5 +138,16 @@ impl RowOperation {
             | Self::SetKeyExpiry { expiry_ms } => expiry_ms.as_mut(),
             _ => None,
         }
+    }
+}
+
+impl ModelOperation for RowOperation {
+    fn is_read(&self) -> bool {
+        matches!(self, Self::ReadRow | Self::ReadField { .. } | Self::CountFields)
+    }
+
+    fn list_expiry_times(&self) -> impl Iterator<Item = u64> {
+        let mut operation = *self;
+        operation.get_expiry_mut().copied().into_iter()
     }
 }

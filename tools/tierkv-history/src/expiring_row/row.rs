@@ -2,36 +2,61 @@
 
 use super::operation::list_other_fields;
 use super::{FIELD_COUNT, RowOperation};
+use crate::row_search::Model;
 
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 struct Field {
     value: i64,
     expiry_ms: Option<u64>,
 }
 
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub(super) struct Row {
     fields: [Option<Field>; FIELD_COUNT],
     expiry_ms: Option<u64>,
 }
 
-impl Row {
-    pub fn list_expiry_times(&self) -> impl Iterator<Item = u64> {
+impl Model for Row {
+    type Operation = RowOperation;
+
+    fn list_expiry_times(&self) -> impl Iterator<Item = u64> {
         self.fields.iter().flatten().filter_map(|field| field.expiry_ms).chain(self.expiry_ms)
     }
 
     /// Returns the row without the data whose expiry time is before `clock_ms`.
-    pub fn apply_expiry(self, clock_ms: u64) -> Self {
+    fn apply_expiry(&self, clock_ms: u64) -> Self {
         let is_alive = |expiry_ms: Option<u64>| expiry_ms.is_none_or(|time_ms| time_ms >= clock_ms);
         let fields = self.fields.map(|field| field.filter(|field| is_alive(field.expiry_ms)));
         match is_alive(self.expiry_ms) && fields.iter().any(Option::is_some) {
-            true => Self { fields, ..self },
+            true => Self { fields, ..*self },
             false => Self::default(),
         }
     }
 
+    fn list_results(
+        &self,
+        operation: &RowOperation,
+        clock_ms: u64,
+        reply: Option<&[i64]>,
+    ) -> Vec<Self> {
+        let mut operation = *operation;
+        // Data is readable in the millisecond of its expiry, unless the command sets that time then.
+        if let Some(expiry_ms) = operation.get_expiry_mut().filter(|ms| **ms == clock_ms) {
+            *expiry_ms = 0;
+        }
+        let (row, expected) = self.apply_operation(operation);
+        let is_match = match (operation, reply) {
+            // HPEXPIREAT replies 2 for a time that elapses before its evaluation, and 1 before its commit.
+            (RowOperation::SetFieldExpiry { .. }, Some([2])) => expected == [1],
+            _ => reply.is_none_or(|reply| reply == expected),
+        };
+        Vec::from_iter(is_match.then(|| row.apply_expiry(clock_ms)))
+    }
+}
+
+impl Row {
     /// Returns the next row, and the numbers of the reply.
-    pub fn apply_operation(mut self, operation: RowOperation) -> (Self, Vec<i64>) {
+    fn apply_operation(mut self, operation: RowOperation) -> (Self, Vec<i64>) {
         let is_present = self != Self::default();
         let values = self.fields.map(|field| field.unwrap_or_default().value);
         let reply = match operation {
