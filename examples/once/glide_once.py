@@ -14,7 +14,8 @@ FINAL_REPLY = re.compile(r"\b(ResponseError|WRONGTYPE|INVALIDOBJ|CrossSlot|ERASE
 # A denial depends on the user or the node, so it says nothing about an earlier attempt.
 DENIAL = re.compile(
     r"\b(NOPERM|PermissionDenied)\b"
-    r"|\bResponseError\W+(Protocol error|internal error|unknown command|a write of|the direct port)"
+    r"|\bResponseError\W+(Protocol error|internal error|unknown command|invalid forwarded"
+    r"|a write of|the direct port)"
 )
 CONNECTION_LIMIT_REPLY = "max number of clients reached"
 

@@ -12,7 +12,7 @@ const TRANSIENT_REPLY =
 const FINAL_REPLY = /^(ERR|WRONGTYPE|INVALIDOBJ|CROSSSLOT|ERASED|LOSTDELETES) /;
 // Nor do these, which depend on the node.
 const NODE_REFUSAL =
-  /^ERR (max number|Protocol error|internal error|unknown command|a write of|the direct port)/;
+  /^ERR (max number|Protocol error|internal error|unknown command|invalid forwarded|a write of|the direct port)/;
 
 /** The write applies fully or not at all. Repeat the call with `requestId` to resolve it. */
 export class IndeterminateError extends Error {

@@ -9,13 +9,15 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const TRANSIENT_CODES: [&str; 5] = ["INDETERMINATE", "UNAVAILABLE", "OOM", "TRYAGAIN", "MOVED"];
 /// Any other refusal, such as NOAUTH or CORRUPT, says nothing about an earlier attempt.
-const FINAL_CODES: [&str; 6] = ["ERR", "WRONGTYPE", "INVALIDOBJ", "CROSSSLOT", "ERASED", "LOSTDELETES"];
+const FINAL_CODES: [&str; 6] =
+    ["ERR", "WRONGTYPE", "INVALIDOBJ", "CROSSSLOT", "ERASED", "LOSTDELETES"];
 /// Nor does an `ERR` with one of these prefixes, which depends on the node.
-const NODE_REFUSALS: [&str; 6] = [
+const NODE_REFUSALS: [&str; 7] = [
     CONNECTION_LIMIT,
     "Protocol error",
     "internal error",
     "unknown command",
+    "invalid forwarded request",
     "a write of",
     "the direct port",
 ];

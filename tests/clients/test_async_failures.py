@@ -353,6 +353,7 @@ async def test_writes_that_fail_at_different_times_are_replayed_in_their_first_o
         "Protocol error: invalid bulk length (the limit is 16384 bytes per request)",
         "internal error: the result was already taken",
         "unknown command after ONCE key request-id",
+        "invalid forwarded request",
         "a write of 9 keys exceeds the limit of 8; split it, or raise write_queue_limit",
     ],
 )

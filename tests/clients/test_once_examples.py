@@ -112,6 +112,7 @@ def test_a_refusal_by_one_node_is_no_outcome(node: ScriptedNode, library: str) -
         "Protocol error: invalid bulk length (the limit is 16384 bytes per request)": UNKNOWN_OUTCOME,
         "internal error: the result was already taken": UNKNOWN_OUTCOME,
         "unknown command after ONCE key request-id": UNKNOWN_OUTCOME,
+        "invalid forwarded request": UNKNOWN_OUTCOME,
         "a write of 9 keys exceeds the limit of 8; split it, or raise write_queue_limit": UNKNOWN_OUTCOME,
         "the direct port refuses writes without direct_writes": UNKNOWN_OUTCOME,
         "value is not an integer or out of range": "not an integer",

@@ -83,7 +83,7 @@ _ACCESS_ERRORS = (
 # Prefixes of `ERR` replies that depend on the state of a connection or node, not on the write.
 _NODE_FAULTS = ("Protocol error", "internal error")
 # Prefixes of `ERR` replies that depend on a node's release or settings.
-_NODE_LIMITS = ("unknown command", "a write of", "the direct port")
+_NODE_LIMITS = ("unknown command", "invalid forwarded request", "a write of", "the direct port")
 
 
 def has_error_code(error: BaseException, codes: Sequence[str]) -> bool:
