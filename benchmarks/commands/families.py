@@ -1,7 +1,7 @@
 """Prints the server CPU time per command of each command family, for tierkv and Valkey.
 
 Usage: families.py TIERKV_PORT TIERKV_PID VALKEY_PORT VALKEY_PID
-Both servers run on loopback and start empty. tierkv has one node.
+Both servers run on loopback and start empty. tierkv has one node, with --direct-writes.
 """
 
 import os

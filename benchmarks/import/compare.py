@@ -1,6 +1,6 @@
 """Times `tierkv import` against pipelined HSET from redis-py, alternately, on a running cluster.
 
-Usage: compare.py TIERKV HOST:PORT [ROW_COUNT]
+Usage: compare.py TIERKV DIRECT_ADDRESS ENDPOINT_ADDRESS [ROW_COUNT]
 """
 
 import csv
@@ -16,7 +16,7 @@ from pathlib import Path
 
 import pyarrow.csv
 import pyarrow.parquet
-from redis.cluster import RedisCluster
+from redis import Redis
 
 FIELD_COUNT = 16
 PIPELINE_ROW_COUNT = 20_000
@@ -36,8 +36,8 @@ def write_inputs(directory: Path, row_count: int) -> list[Path]:
     return paths
 
 
-def load_with_python(client: RedisCluster, path: Path, prefix: str) -> None:
-    pipeline = client.pipeline()
+def load_with_python(client: Redis, path: Path, prefix: str) -> None:
+    pipeline = client.pipeline(transaction=False)
     with path.open(newline="") as file:
         for row_count, row in enumerate(csv.DictReader(file), start=1):
             pipeline.hset(prefix + row.pop("key"), mapping=row)
@@ -51,7 +51,7 @@ def load_with_import(binary: str, address: str, path: Path, prefix: str) -> None
     subprocess.run(command, check=True, cwd=path.parent, stdout=subprocess.DEVNULL)
 
 
-def check_rows(client: RedisCluster, path: Path, prefix: str) -> None:
+def check_rows(client: Redis, path: Path, prefix: str) -> None:
     """Compares every thousandth row with the CSV file."""
     with path.open(newline="") as file:
         for index, row in enumerate(csv.DictReader(file)):
@@ -61,8 +61,8 @@ def check_rows(client: RedisCluster, path: Path, prefix: str) -> None:
 
 def main() -> None:
     binary, address = str(Path(sys.argv[1]).resolve()), sys.argv[2]
-    row_count = int(sys.argv[3]) if len(sys.argv) > 3 else 1_000_000
-    client = RedisCluster.from_url(f"redis://{address}", decode_responses=True)
+    row_count = int(sys.argv[4]) if len(sys.argv) > 4 else 1_000_000
+    client = Redis.from_url(f"redis://{sys.argv[3]}", decode_responses=True)
     with tempfile.TemporaryDirectory() as directory:
         paths = write_inputs(Path(directory), row_count)
         loaders: dict[str, Callable[[str], None]] = {
