@@ -20,7 +20,7 @@ use tierkv_tree::{TreeConfig, TreeContext};
 
 use crate::export_manifest::{ExportManifest, ExportedFile, INCOMPLETE_MARKER};
 use crate::export_scan::NamespaceScan;
-use crate::snapshot_file::{VERSION, VERSION_KEY, encode_records};
+use crate::snapshot_file::{COLLECTIONS_VERSION, VERSION, VERSION_KEY, encode_records};
 
 const NAMESPACE_CONCURRENCY: usize = 8;
 const DATE_RESOLUTION: Duration = Duration::from_secs(1);
@@ -99,25 +99,27 @@ async fn export_namespace(
     let directory = path.parent().context("it has no directory")?;
     let properties = WriterProperties::builder()
         .set_compression(Compression::SNAPPY)
-        .set_statistics_enabled(EnabledStatistics::None)
-        .set_key_value_metadata(Some(vec![KeyValue::new(VERSION_KEY.into(), VERSION.to_owned())]));
+        .set_statistics_enabled(EnabledStatistics::None);
     // A temporary file is readable by its owner only.
     let file = tempfile::NamedTempFile::new_in(directory)?;
     let file = HashingWriter { file, hasher: blake3::Hasher::new() };
     let mut writer =
         ArrowWriter::try_new(file, encode_records(&[])?.schema(), Some(properties.build()))?;
-    let mut key_count = 0;
+    let (mut key_count, mut has_collection) = (0, false);
     let write_records = |records: &[Record]| {
         writer.write(&encode_records(records)?)?;
         if writer.memory_size() > ROW_GROUP_BYTES {
             writer.flush()?;
         }
+        has_collection |= records.iter().any(|record| record.get_kind().is_collection());
         key_count += records.len() as u64;
         Ok(())
     };
     let snapshot = NamespaceScan { context, reader, namespace, directory }
         .visit_records(write_records)
         .await?;
+    let version = if has_collection { COLLECTIONS_VERSION } else { VERSION };
+    writer.append_key_value_metadata(KeyValue::new(VERSION_KEY.into(), version.to_owned()));
     let HashingWriter { file, hasher } = writer.into_inner()?;
     file.as_file().sync_all()?;
     let length = file.persist(path)?.metadata()?.len();

@@ -9,6 +9,7 @@ mod export_scan;
 mod generate;
 mod import;
 mod ingest;
+mod members;
 mod progress;
 mod slot_owners;
 mod snapshot_file;

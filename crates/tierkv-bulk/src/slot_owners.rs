@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use redis::{Connection, FromRedisValue, RedisError, Value};
+use tierkv_format::FeatureSet;
 
 pub const RETRIED_CODES: [&str; 5] = ["MOVED", "TRYAGAIN", "OOM", "UNAVAILABLE", "INDETERMINATE"];
 const RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -34,6 +35,11 @@ pub fn fetch_owners(connect: &Connect<'_>, address: &str) -> Result<BTreeMap<u16
     owners
         .filter(|owners| owners.contains_key(&0))
         .context("the reply to CLUSTER SLOTS is malformed")
+}
+
+/// Returns the stored features in the reply to `INFO server`, or `None` unless it is of tierkv 0.3.0 or later.
+pub fn parse_features(info: &redis::InfoDict) -> Option<FeatureSet> {
+    info.get("tierkv_features").map(FeatureSet::from_bits)
 }
 
 /// Returns whether a command that failed with `error` may succeed on the current owner.
@@ -88,6 +94,14 @@ impl<'a> OwnerMap<'a> {
 
     pub fn list_addresses(&self) -> Vec<String> {
         self.addresses.lock().expect("no thread panics").clone().into()
+    }
+
+    /// Returns one slot of each owner.
+    pub fn list_owner_slots(&self) -> Vec<u16> {
+        let owners = self.owners.lock().expect("no thread panics");
+        BTreeMap::from_iter(owners.iter().map(|(slot, owner)| (owner, *slot)))
+            .into_values()
+            .collect()
     }
 
     pub fn get_owner(&self, slot: u16) -> String {

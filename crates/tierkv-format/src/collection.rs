@@ -7,6 +7,7 @@
 mod change;
 mod editor;
 mod encoder;
+mod imported;
 mod layout;
 mod sequence;
 #[cfg(test)]

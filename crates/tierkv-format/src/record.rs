@@ -76,6 +76,13 @@ impl RecordKind {
         }
     }
 
+    /// Returns the kind of collection that `TYPE` calls `name`, in either case.
+    pub fn from_collection_name(name: &[u8]) -> Option<Self> {
+        [Self::SortedSet, Self::Set, Self::List].into_iter().find(|kind| {
+            kind.get_type_name().is_some_and(|own| name.eq_ignore_ascii_case(own.as_bytes()))
+        })
+    }
+
     /// Returns whether the record holds a client's value, which SCAN and export list.
     #[inline]
     pub fn is_value(self) -> bool {

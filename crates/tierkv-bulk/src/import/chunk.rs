@@ -156,6 +156,10 @@ impl Transaction {
             arguments.extend(null_fields);
         }
         match (row.value, mode) {
+            (Some(value), _) if row.value_kind.is_collection() => {
+                let type_name = row.value_kind.get_type_name().unwrap_or_default();
+                arguments.extend([b"COLLECTION", type_name.as_bytes(), value])
+            }
             (Some(value), _) => arguments.extend([b"STRING", value]),
             (None, WriteMode::Replace) => arguments.push(b"REPLACE"),
             (None, _) => arguments.push(b"MERGE"),
@@ -202,7 +206,7 @@ pub struct Chunk {
 }
 
 pub struct ChunkBuilder {
-    id: ImportId,
+    pub id: ImportId,
     filter: Filter,
     encoder: Option<RowEncoder>,
     sender: SyncSender<Chunk>,
@@ -276,6 +280,7 @@ impl ChunkBuilder {
                 arguments.extend(["FIELDDELETES".into(), min_field_count.to_string()])
             }
             MirroredDeletes::Key => arguments.push("KEYDELETED".into()),
+            MirroredDeletes::Nothing => arguments.push("NODELETES".into()),
         }
     }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, bail, ensure};
+use tierkv_format::RecordKind;
 use tierkv_format::hash::HashEntry;
 
 use super::cell::{Cell, CellType};
@@ -109,8 +110,13 @@ impl<'a> RowMapper<'a> {
             Ok(key) => key,
             Err(cause) => return self.chunks.add_bad_row(line, cause),
         };
-        let mut row =
-            SnapshotRow { key, value: None, fields: Vec::new(), expiry_ms: self.expiry_ms };
+        let mut row = SnapshotRow {
+            key,
+            value: None,
+            value_kind: RecordKind::String,
+            fields: Vec::new(),
+            expiry_ms: self.expiry_ms,
+        };
         if let Some(index) = columns.value_index {
             row.value = get_cell(index).map(|cell| cell.bytes);
             return self.chunks.add_row(line, &row, WriteMode::Replace);

@@ -131,7 +131,7 @@ pub fn import_files(
     connect: &Connect<'_>,
 ) -> Result<ImportSummary> {
     let mut sender = Sender::new(address, connect)?.with_max_rate(options.max_rate);
-    let target = sender.fetch_target()?;
+    let target = sender.fetch_target(options.restore_erased)?;
     let mut state = ImportState::open(options, &target, None)?;
     state.check_locations(&sources.list_locations(options)?)?;
     let (is_resumed, job_id) = (state.is_started, state.id.get_tracked_job_id());

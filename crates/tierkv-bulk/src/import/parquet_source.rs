@@ -13,12 +13,14 @@ use parquet::arrow::{ProjectionMask, parquet_to_arrow_schema};
 use parquet::basic::{ConvertedType, LogicalType, Type};
 
 use super::cell::Cell;
-use super::chunk::WriteMode;
+use super::chunk::{ChunkBuilder, WriteMode};
 use super::columns::{Columns, RowMapper};
 use super::inputs::InputFile;
 use super::options::{Format, Mapping};
 use super::parquet_values::{LeafType, ValueEncoder};
-use crate::snapshot_file::{READABLE_VERSIONS, VERSION_KEY, decode_rows};
+use crate::snapshot_file::{
+    MemberColumns, READABLE_VERSIONS, SnapshotRow, VERSION_KEY, decode_rows,
+};
 
 /// With rows of up to 16 MiB, this keeps a batch within Arrow's 32-bit offsets.
 const BATCH_ROW_COUNT: usize = 96;
@@ -184,6 +186,21 @@ impl Table {
     }
 }
 
+fn add_export_rows(batch: &RecordBatch, first_line: u64, chunks: &mut ChunkBuilder) -> Result<()> {
+    let (columns, seed) = (MemberColumns::from_batch(batch)?, chunks.id.get_member_seed());
+    decode_rows(batch)?.enumerate().try_for_each(|(index, row)| {
+        let line = first_line + index as u64;
+        match columns.as_ref().map_or(Ok(None), |columns| columns.encode_value(index, &row, seed)) {
+            Ok(None) => chunks.add_row(line, &row, WriteMode::Replace),
+            Ok(Some((value_kind, bytes))) => {
+                let row = SnapshotRow { value: Some(&bytes), value_kind, ..row };
+                chunks.add_row(line, &row, WriteMode::Replace)
+            }
+            Err(cause) => chunks.add_bad_row(line, cause),
+        }
+    })
+}
+
 pub fn read_parquet(file: &InputFile, mapping: &Mapping, mapper: &mut RowMapper<'_>) -> Result<()> {
     let reader = open_reader(file)?;
     let expected_row_count = reader.metadata().file_metadata().num_rows() as u64;
@@ -198,9 +215,7 @@ pub fn read_parquet(file: &InputFile, mapping: &Mapping, mapper: &mut RowMapper<
         mapper.chunks.set_file_offset((file.length as f64 * fraction) as u64);
         match &mut table {
             Some(table) => table.add_rows(&batch, first_line, mapper)?,
-            None => (decode_rows(&batch)?.zip(first_line..)).try_for_each(|(row, line)| {
-                mapper.chunks.add_row(line, &row, WriteMode::Replace)
-            })?,
+            None => add_export_rows(&batch, first_line, &mut mapper.chunks)?,
         }
         row_count += batch.num_rows() as u64;
     }

@@ -7,11 +7,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
 use redis::Value;
+use tierkv_format::Feature;
 
 use super::chunk::{BadRow, Chunk, Origin, Transaction};
 use super::state::{ImportState, Target};
 use super::summary::{ImportSummary, RowOutcome};
-use crate::slot_owners::{Connect, OwnerMap, RETRIED_CODES};
+use crate::slot_owners::{Connect, OwnerMap, RETRIED_CODES, parse_features};
 
 const CONNECTIONS_PER_NODE: u16 = 4;
 const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -84,18 +85,42 @@ impl<'a> Sender<'a> {
         Self { time_per_row: time_per_row.unwrap_or_default(), ..self }
     }
 
-    pub fn fetch_target(&self) -> Result<Target> {
+    /// Fails if an owner could restore an erased key, unless the import `restores_erased` keys.
+    pub fn fetch_target(&self, restores_erased: bool) -> Result<Target> {
         let mut connection = (self.connect)(&self.seed_address, REPLY_TIMEOUT)?;
         let info: redis::InfoDict = redis::cmd("INFO").arg("server").query(&mut connection)?;
         let (cluster_id, store_location) = (info
             .get("tierkv_cluster_id")
             .zip(info.get("tierkv_store_location")))
         .with_context(|| format!("{} does not run tierkv 0.2.0 or later", self.seed_address))?;
+        // `tierkv upgrade` enables the feature only once no earlier release runs.
+        let is_upgraded =
+            parse_features(&info).is_some_and(|features| features.contains(Feature::EraseBlocks));
+        if !is_upgraded && !restores_erased {
+            self.refuse_earlier_owners()?;
+        }
         Ok(Target {
             cluster_id,
             store_location,
             unix_ms: ClusterClock::fetch(&mut connection)?.get_unix_ms(),
         })
+    }
+
+    fn refuse_earlier_owners(&self) -> Result<()> {
+        for slot in self.owners.list_owner_slots() {
+            let info = self.owners.query_with_retries(
+                slot,
+                redis::cmd("INFO").arg("server"),
+                STALL_TIMEOUT,
+            )?;
+            if parse_features(&info).is_none() {
+                bail!(
+                    "{} runs release 0.2.0, which would import the rows of erased keys; upgrade all nodes first",
+                    self.owners.get_owner(slot)
+                );
+            }
+        }
+        Ok(())
     }
 
     /// Returns the cluster's time, through failovers and restarts.

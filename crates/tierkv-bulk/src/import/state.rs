@@ -35,6 +35,11 @@ pub struct ImportId {
 }
 
 impl ImportId {
+    /// Returns the seed of the import's sorted sets. A resumed import must send the same bytes.
+    pub fn get_member_seed(self) -> u32 {
+        self.get_tracked_job_id() as u32
+    }
+
     pub fn new(start_ms: u64) -> Self {
         Self { start_ms, random: Env::for_current_runtime().next_u64() }
     }

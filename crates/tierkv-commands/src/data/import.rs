@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use tierkv_format::collection::CollectionView;
 use tierkv_format::hash::{HashEditor, HashEntry, HashView};
 use tierkv_format::ledger::MIRROR_IDS;
 use tierkv_format::record::MAX_VALUE_BYTES;
@@ -47,6 +48,7 @@ enum Mode {
     String,
     Merge,
     Replace,
+    Collection(RecordKind),
 }
 
 /// What a mirrored row records as deleted.
@@ -59,6 +61,8 @@ pub enum MirroredDeletes {
     AllData { min_field_count: usize },
     /// The key, even if it is absent or the row writes it again.
     Key,
+    /// Nothing, because the source has only trimmed or overwritten the key.
+    Nothing,
 }
 
 /// The arguments of `IMPORT`.
@@ -84,6 +88,8 @@ pub struct ImportRow<'a> {
     /// The arguments after the mode.
     operands: Arguments<'a>,
     fields: Fields<'a>,
+    /// Only its lengths are checked before [`Self::write_row`].
+    pub collection: Option<CollectionView<'a>>,
 }
 
 /// Fields as separate arguments, or as one encoded hash. The other of the two is empty.
@@ -162,6 +168,9 @@ impl<'a> ImportRow<'a> {
                 break Mode::Merge;
             } else if is_keyword("replace") {
                 break Mode::Replace;
+            } else if is_keyword("collection") {
+                let kind = RecordKind::from_collection_name(take_arguments(&mut rest, 1)?.get(0));
+                break Mode::Collection(kind.ok_or(CommandError::Syntax)?);
             } else if is_keyword("acceptlost") {
                 accepts_lost_deletes = true;
             } else if is_keyword("ignoreflush") {
@@ -178,6 +187,8 @@ impl<'a> ImportRow<'a> {
                 trusts_source = true;
             } else if is_keyword("keydeleted") && is_mirror {
                 mirrored_deletes = MirroredDeletes::Key;
+            } else if is_keyword("nodeletes") && is_mirror {
+                mirrored_deletes = MirroredDeletes::Nothing;
             } else if is_keyword("fielddeletes") && is_mirror {
                 let min_field_count = take_unsigned(&mut rest)? as usize;
                 mirrored_deletes = MirroredDeletes::AllData { min_field_count };
@@ -200,14 +211,25 @@ impl<'a> ImportRow<'a> {
                 return Err(CommandError::Syntax);
             }
         };
-        if (mode == Mode::String && rest.len() != 1)
+        let has_value = matches!(mode, Mode::String | Mode::Collection(_));
+        if (has_value && rest.len() != 1)
             || (mode != Mode::Merge && !removed_fields.is_empty())
             || (is_mirror && job_id.is_some())
             || !MIRROR_IDS.contains(&source_id)
         {
             return Err(CommandError::Syntax);
         }
+        let collection = match mode {
+            Mode::Collection(_) if rest.get(0).len() > MAX_VALUE_BYTES => {
+                return Err(CommandError::CollectionTooLarge);
+            }
+            Mode::Collection(kind) => {
+                Some(CollectionView::parse(kind, rest.get(0)).map_err(|_| CommandError::Syntax)?)
+            }
+            _ => None,
+        };
         Ok(Self {
+            collection,
             key: arguments.get(1),
             source_ms,
             source_batch,
@@ -225,7 +247,7 @@ impl<'a> ImportRow<'a> {
             removed_fields: Fields::parse(removed_fields, 1, is_encoded)?,
             operands: rest,
             fields: Fields::parse(
-                rest.skip(usize::from(mode == Mode::String)),
+                rest.skip(usize::from(has_value)),
                 arguments_per_field,
                 is_encoded,
             )?,
@@ -241,15 +263,17 @@ impl<'a> ImportRow<'a> {
         self.mode == Mode::Replace && self.fields.get_count() == 0
     }
 
-    /// Returns whether the row removes the fields that it lacks, other than by a change of type.
+    /// Returns whether the row removes the fields or members that it lacks, other than by a change of type.
     pub fn replaces_fields(&self) -> bool {
-        self.mode == Mode::Replace
+        matches!(self.mode, Mode::Replace | Mode::Collection(_))
     }
 
-    /// Iterates over the names of the fields that the row sets.
+    /// Iterates over the names of the fields that the row sets, or over its members.
     pub fn list_fields(&self) -> impl Iterator<Item = &'a [u8]> + use<'a> {
         // `write_row` reports a malformed entry.
-        self.fields.list_entries().map_while(|entry| Some(entry.ok()?.field))
+        let members = self.collection.into_iter().flat_map(|view| view.iter());
+        (self.fields.list_entries().map_while(|entry| Some(entry.ok()?.field)))
+            .chain(members.map_while(|entry| Some(entry.ok()?.bytes)))
     }
 
     /// Returns whether [`Self::write_row`] could do more than add missing fields. If the key's data
@@ -298,6 +322,8 @@ impl<'a> ImportRow<'a> {
     ) -> Result<ImportOutcome, CommandError> {
         if self.expiry_ms.is_some_and(|expiry_ms| expiry_ms <= keyspace.get_time_ms()) {
             return Ok(ImportOutcome::Expired);
+        } else if let Some(collection) = self.collection {
+            return self.write_collection(collection, keyspace, dropped_indexes);
         } else if self.mode != Mode::String {
             return self.write_hash(keyspace, dropped_indexes);
         }
@@ -306,6 +332,28 @@ impl<'a> ImportRow<'a> {
         let expiry = Expiry { key_ms: self.expiry_ms, ..Expiry::NEVER };
         keyspace.put(self.key, RecordKind::String, expiry, value);
         Ok(ImportOutcome::Written { dropped_field_count: 0 })
+    }
+
+    fn write_collection(
+        &self,
+        collection: CollectionView<'_>,
+        keyspace: &mut dyn Keyspace,
+        dropped_indexes: &[usize],
+    ) -> CommandResult<ImportOutcome> {
+        if !keyspace.allows_collections() {
+            return Err(CommandError::CollectionsDisabled);
+        }
+        collection.validate_import().map_err(|_| CommandError::Syntax)?;
+        let kind = collection.get_kind();
+        if dropped_indexes.is_empty() {
+            let expiry = Expiry { key_ms: self.expiry_ms, ..Expiry::NEVER };
+            keyspace.put(self.key, kind, expiry, self.operands.get(0));
+        } else {
+            let update = collection
+                .filter_members(|index, _| dropped_indexes.binary_search(&index).is_err())?;
+            keyspace.apply_update(self.key, kind, self.expiry_ms, update, None)?;
+        }
+        Ok(ImportOutcome::Written { dropped_field_count: dropped_indexes.len() })
     }
 
     fn write_hash(

@@ -1,12 +1,15 @@
 //! Uploads the run of an open ingest, without the data that the ledger drops. It runs outside the
 //! nodes and uses only the store, so any source of sorted records can supply it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tierkv_format::collection::CollectionView;
 use tierkv_format::hash::{HashEditor, HashView};
 use tierkv_format::ledger::LedgerKey;
+use tierkv_format::paged::ValueUpdate;
 use tierkv_format::segment::BlockRecords;
 use tierkv_format::{
     ClusterRecord, Expiry, FormatError, Manifest, NamespaceId, Record, RecordKind, RecordRef,
@@ -235,8 +238,20 @@ impl IngestBuilder {
     }
 }
 
-/// Returns the hash `record` without `fields`, or `None` if no field remains.
+/// Returns the hash or collection `record` without `fields`, or `None` if nothing remains.
 fn remove_fields(record: RecordRef<'_>, fields: &[&[u8]]) -> Result<Option<Record>, FormatError> {
+    if record.get_kind().is_collection() {
+        let members = BTreeSet::from_iter(fields.iter().copied());
+        let update = CollectionView::from_record(record)?
+            .filter_members(|_, member| !members.contains(member))?;
+        let ValueUpdate::Encoded { bytes, .. } = update else { return Ok(None) };
+        return Ok(Some(Record::new(
+            record.get_key(),
+            record.get_kind(),
+            record.get_expiry(),
+            &bytes,
+        )));
+    }
     let mut editor = HashEditor::new(HashView::parse(record.get_value())?, fields.len());
     for field in fields {
         editor.update_field(field, |_| None)?;

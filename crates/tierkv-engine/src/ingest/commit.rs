@@ -133,9 +133,11 @@ impl Namespace {
         status: watch::Sender<Status>,
     ) -> Result<IngestVerifier, IngestError> {
         let engine = &self.engine;
-        let (cluster, ledger_key) = (engine.get_cluster_record(), engine.get_ledger_key());
+        let (mut cluster, ledger_key) =
+            (engine.get_cluster_record().clone(), engine.get_ledger_key());
+        cluster.features = self.get_features();
         let mut verifier =
-            IngestVerifier::open(&*self.get_tree()?, cluster, ledger_key, ingest, index).await?;
+            IngestVerifier::open(&*self.get_tree()?, &cluster, ledger_key, ingest, index).await?;
         verifier.set_included_batch(included_batch);
         for verified_segment_count in 1..=verifier.count_remaining_segments() as u64 {
             let mut backoff = Backoff::new(Duration::from_secs(5));

@@ -6,6 +6,7 @@ use tierkv_commands::{
     Arguments, CommandError, ImportOutcome, ImportRow, Keyspace, MirroredDeletes, ReplyWriter,
 };
 use tierkv_engine::{Namespace, RowFilter, Source, WriteRequest};
+use tierkv_format::collection::CollectionView;
 use tierkv_format::hash::HashView;
 use tierkv_format::ledger::MIRROR_IDS;
 use tierkv_format::{Expiry, KeyHasher, RecordKind, RecordRef};
@@ -14,6 +15,8 @@ use super::write::TransactionKeyspace;
 
 /// A copy can expire this much later than its source, so a removal within this time is an expiry.
 const MIRRORED_EXPIRY_TOLERANCE_MS: u64 = 1000;
+/// If a copy loses more members, its key counts instead, so that the entries fit one transaction.
+const MAX_MIRRORED_MEMBER_DELETES: usize = 100_000;
 
 fn get_source(row: &ImportRow<'_>) -> Source {
     Source {
@@ -93,7 +96,7 @@ fn import_row(
         (RowFilter::Cleared, _) => Ok(ImportOutcome::Cleared),
         (RowFilter::Deleted, Some(_)) => {
             let has_delete = match row.mirrored_deletes {
-                MirroredDeletes::LastingData => false,
+                MirroredDeletes::LastingData | MirroredDeletes::Nothing => false,
                 MirroredDeletes::AllData { min_field_count } => {
                     min_field_count > 0 || (row.is_removal() && keyspace.get(row.key).is_some())
                 }
@@ -145,7 +148,7 @@ fn mirror_row(
     Ok(outcome)
 }
 
-/// Returns the fields of `old` that count as deleted by `row`. `None` stands for the key.
+/// Returns the fields or members of `old` that count as deleted by `row`. `None` stands for the key.
 fn list_deletions<'a>(
     row: &ImportRow<'_>,
     old: Option<RecordRef<'a>>,
@@ -155,12 +158,24 @@ fn list_deletions<'a>(
         MirroredDeletes::LastingData => (now_ms + MIRRORED_EXPIRY_TOLERANCE_MS, 0),
         MirroredDeletes::AllData { min_field_count } => (0, min_field_count),
         MirroredDeletes::Key => return Ok(vec![None]),
+        MirroredDeletes::Nothing => return Ok(Vec::new()),
     };
     let is_lasting =
         |expiry_ms: Option<u64>| expiry_ms.is_none_or(|time_ms| time_ms > expiry_limit_ms);
     let (mut fields, mut has_removed_data) = (Vec::new(), false);
     match old.filter(|old| is_lasting(old.get_expiry_ms()) && row.replaces_fields()) {
-        Some(old) if old.get_kind() == RecordKind::Hash => {
+        Some(old) if row.collection.is_some_and(|new| new.get_kind() == old.get_kind()) => {
+            // An element that a list repeats counts once.
+            let mut known_members = BTreeSet::from_iter(row.list_fields());
+            for entry in CollectionView::from_record(old)?.iter() {
+                let member = entry?.bytes;
+                fields.extend(known_members.insert(member).then_some(Some(member)));
+                if fields.len() > MAX_MIRRORED_MEMBER_DELETES {
+                    return Ok(vec![None]);
+                }
+            }
+        }
+        Some(old) if old.get_kind() == RecordKind::Hash && row.collection.is_none() => {
             // A field that the ledger drops, or whose TTL has just elapsed, is still in the source.
             let source_fields = BTreeSet::from_iter(row.list_fields());
             for entry in HashView::from_record(old)?.iter() {

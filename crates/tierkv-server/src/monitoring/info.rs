@@ -64,6 +64,7 @@ impl Server {
                 let cluster_id = self.engine.get_cluster_record().cluster_id;
                 add("tierkv_cluster_id", &format_args!("{cluster_id:016x}"));
                 add("tierkv_store_location", &self.engine.get_store().get_location());
+                add("tierkv_features", &self.engine.get_features().to_bits());
                 add("tierkv_ready", &u8::from(self.check_readiness().is_ok()));
                 add("redis_mode", &get_mode_name(is_proxy));
                 add("arch_bits", &usize::BITS);

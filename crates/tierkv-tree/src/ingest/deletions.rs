@@ -5,12 +5,15 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use tierkv_format::collection::CollectionView;
 use tierkv_format::hash::HashView;
 use tierkv_format::ledger::{Deletion, LedgerEntry, LedgerKey};
 use tierkv_format::segment::{
     BlockRecords, FilterInfo, FilterPage, are_frames_intact, decode_block, is_frame_intact,
 };
-use tierkv_format::{OwnedKey, Position, RecordKind, RecordRef, SegmentInfo, get_position_slot};
+use tierkv_format::{
+    FormatError, OwnedKey, Position, RecordKind, RecordRef, SegmentInfo, get_position_slot,
+};
 use tierkv_runtime::instrument::is_bug_planted;
 use tierkv_runtime::yield_if_due;
 
@@ -34,7 +37,20 @@ const BITMAP_BITS_PER_CODE: usize = 32;
 #[derive(Debug, PartialEq, Eq)]
 pub enum DeletedData<'a> {
     Row,
+    /// Holds fields of a hash, or members of a collection.
     Fields(Vec<&'a [u8]>),
+}
+
+fn list_fields(record: RecordRef<'_>) -> Result<Vec<&[u8]>, FormatError> {
+    match record.get_kind() {
+        RecordKind::Hash => {
+            HashView::from_record(record)?.iter().map(|entry| Ok(entry?.field)).collect()
+        }
+        kind if kind.is_collection() => {
+            CollectionView::from_record(record)?.iter().map(|entry| Ok(entry?.bytes)).collect()
+        }
+        _ => Ok(Vec::new()),
+    }
 }
 
 impl Tree {
@@ -76,9 +92,8 @@ impl Tree {
             .map(|entry_key| entries.contains(&entry_key.view().to_owned_key()));
             if is_deleted || is_erased {
                 deleted.push((index, DeletedData::Row));
-            } else if has_deleted_field && record.get_kind() == RecordKind::Hash {
-                for entry in HashView::parse(record.get_value())?.iter() {
-                    let field = entry?.field;
+            } else if has_deleted_field {
+                for field in list_fields(record)? {
                     let entry_key =
                         ledger_key.compute_entry_key(record.get_key(), Deletion::Field(field));
                     fields.push((index, field, entry_key));

@@ -5,12 +5,13 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tierkv_format::collection::CollectionView;
 use tierkv_format::hash::HashView;
 use tierkv_format::ledger::LedgerKey;
 use tierkv_format::record::MAX_VALUE_BYTES;
 use tierkv_format::segment::{BlockRecords, RecordSummary};
 use tierkv_format::{
-    ClusterRecord, FormatError, IngestInfo, Key, KeyHasher, ObjectInfo, Position, Record,
+    ClusterRecord, Feature, FormatError, IngestInfo, Key, KeyHasher, ObjectInfo, Position, Record,
     RecordKind, RecordRef, RunIndex, SegmentId, SegmentInfo, SegmentKind,
 };
 use tierkv_runtime::TaskClass;
@@ -88,6 +89,7 @@ pub struct IngestVerifier {
     included_batch: u64,
     ledger_key: LedgerKey,
     hasher: KeyHasher,
+    allows_collections: bool,
     index_id: SegmentId,
     segments: Vec<Arc<SegmentInfo>>,
     verified_count: usize,
@@ -137,6 +139,7 @@ impl IngestVerifier {
             included_batch: 0,
             ledger_key,
             hasher: cluster.get_hasher(),
+            allows_collections: cluster.features.contains(Feature::Collections),
             index_id: index.id,
             segments: segments.into_iter().map(Arc::new).collect(),
             verified_count: 0,
@@ -241,6 +244,12 @@ impl IngestVerifier {
         )?;
         if kind == RecordKind::Hash {
             HashView::parse(record.get_value())?;
+        } else if kind.is_collection() {
+            ensure_valid(
+                self.allows_collections,
+                "the cluster's stored format has no collections",
+            )?;
+            CollectionView::from_record(record)?.validate_import()?;
         }
         ensure_valid(record.get_value().len() <= MAX_VALUE_BYTES, "a value exceeds 16 MiB")
     }

@@ -27,6 +27,21 @@ fn import_is_filtered_by_a_queued_delete() {
     });
 }
 
+#[test]
+fn imported_list_is_filtered_by_a_queued_removal() {
+    const ENCODED_LIST: &str = "\x02\0\0\0\x06\0\x08\0secretok";
+    check_rule("ledger_ignores_queue", create_parameters(1), |world| async move {
+        let mut stage = Stage::start(world.clone()).await;
+        let import =
+            format!("IMPORT {{t0}}list {} COLLECTION list {ENCODED_LIST}", world.env.get_unix_ms());
+        let commands = ["LREM {t0}list 0 secret".into(), import, "LLEN {t0}list".into()];
+        let replies = stage.client.send_commands(&world.get_process(stage.owner), &commands).await;
+        if replies.unwrap().into_iter().map(|(reply, _)| reply).ne([0, 1, 1].map(Reply::Integer)) {
+            world.failures.report(Check::History, "an import restored a removed member".to_owned());
+        }
+    });
+}
+
 /// The source starts long after the evaluation of a delete, which an outage keeps invisible.
 #[test]
 fn entry_has_the_time_of_its_commit() {

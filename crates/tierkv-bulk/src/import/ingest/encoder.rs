@@ -5,7 +5,7 @@ use tierkv_commands::CommandError;
 use tierkv_format::hash::{HashEditor, HashView};
 use tierkv_format::record::{MAX_VALUE_BYTES, RecordHeader};
 use tierkv_format::{
-    ClusterRecord, Expiry, Key, KeyHasher, NamespaceId, RecordKind, RecordRef, SlotMap,
+    ClusterRecord, Expiry, Feature, Key, KeyHasher, NamespaceId, RecordKind, RecordRef, SlotMap,
 };
 
 use crate::import::chunk::WriteMode;
@@ -49,13 +49,20 @@ pub struct RowEncoder {
     /// Whether each namespace belongs to this shard.
     is_included: Vec<bool>,
     now_ms: u64,
+    allows_collections: bool,
 }
 
 impl RowEncoder {
     pub(super) fn new(cluster: &ClusterRecord, namespaces: &[NamespaceId], now_ms: u64) -> Self {
         let mut is_included = vec![false; cluster.namespace_count.into()];
         namespaces.iter().for_each(|namespace| is_included[usize::from(*namespace)] = true);
-        Self { hasher: cluster.get_hasher(), slot_map: cluster.get_slot_map(), is_included, now_ms }
+        Self {
+            hasher: cluster.get_hasher(),
+            slot_map: cluster.get_slot_map(),
+            is_included,
+            now_ms,
+            allows_collections: cluster.features.contains(Feature::Collections),
+        }
     }
 
     /// Adds `row` to `output`. Returns the cause if the row is bad.
@@ -83,7 +90,10 @@ impl RowEncoder {
         let expiry = Expiry { key_ms: row.expiry_ms, ..Expiry::NEVER };
         match (row.value, editor.finish()?) {
             _ if !is_alive(row.expiry_ms) => output.append_expired_row(key),
-            (Some(value), _) => output.append_record(key, RecordKind::String, expiry, value),
+            _ if row.value_kind.is_collection() && !self.allows_collections => {
+                return Ok(Some(CommandError::CollectionsDisabled));
+            }
+            (Some(value), _) => output.append_record(key, row.value_kind, expiry, value),
             (_, Some(hash)) if hash.bytes.len() > MAX_VALUE_BYTES => {
                 return Ok(Some(CommandError::HashTooLarge));
             }

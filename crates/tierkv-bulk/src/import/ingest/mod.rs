@@ -59,7 +59,7 @@ pub fn ingest_files(
     let (runtime, sender) = (Handle::current(), Sender::new(address, connect)?);
     let cluster = runtime.block_on(read_cluster_record(&store))?;
     let namespaces = bulk.list_namespaces(cluster.namespace_count)?;
-    let (target, start_time) = (sender.fetch_target()?, Instant::now());
+    let (target, start_time) = (sender.fetch_target(options.restore_erased)?, Instant::now());
     ensure!(
         format!("{:016x}", cluster.cluster_id) == target.cluster_id,
         "--store and --address belong to different clusters"

@@ -15,9 +15,15 @@ use super::server::{Content, Keys, Row, RowReader};
 const INVALIDATION_CHANNEL: &str = "__redis__:invalidate";
 const EVENT_NAMES: [&str; 7] =
     ["del", "rename_from", "move_from", "hdel", "expired", "hexpired", "evicted"];
+/// The removals of members that count as deletes, and those that do not.
+const MEMBER_DELETE_EVENTS: [&str; 9] =
+    ["zrem", "zremrangebylex", "zpopmin", "zpopmax", "srem", "spop", "lrem", "lpop", "rpop"];
+const TRIM_EVENTS: [&str; 3] = ["zremrangebyscore", "zremrangebyrank", "ltrim"];
 const EVENT_SETTING: &str = "notify-keyspace-events";
 /// The flags of [`EVENT_SETTING`] that enable [`EVENT_NAMES`].
 const EVENT_FLAGS: &str = "Eghxe";
+/// These also enable the events of collections, without which a trim counts as a delete.
+const ALL_EVENT_FLAGS: &str = "Eghxelsz";
 const LOST: &str = "the connection that reports changes was lost; if the source is healthy, \
     raise its client-output-buffer-limit for pubsub";
 
@@ -25,7 +31,9 @@ const LOST: &str = "the connection that reports changes was lost; if the source 
 #[derive(Clone, Copy, Default, PartialEq)]
 struct Events {
     is_deleted: bool,
+    /// It includes the commands that have deleted members.
     field_delete_count: usize,
+    is_trimmed: bool,
     is_expired: bool,
     has_expired_field: bool,
     is_evicted: bool,
@@ -36,6 +44,7 @@ impl Events {
         Self {
             is_deleted: self.is_deleted || other.is_deleted,
             field_delete_count: self.field_delete_count + other.field_delete_count,
+            is_trimmed: self.is_trimmed || other.is_trimmed,
             is_expired: self.is_expired || other.is_expired,
             has_expired_field: self.has_expired_field || other.has_expired_field,
             is_evicted: self.is_evicted || other.is_evicted,
@@ -73,6 +82,8 @@ struct EventSetting<'a> {
     connection: ReusableConnection<'a>,
     /// It was empty before this feed.
     is_changed: bool,
+    /// The flags on which the feed relies.
+    flags: &'static str,
 }
 
 /// Empties the setting again, unless an operator has changed it or another migration depends on it.
@@ -83,7 +94,7 @@ fn restore_event_setting(connection: &mut Connection) -> Result<()> {
         redis::cmd("PUBSUB").arg(("NUMSUB", channels)).query(connection)?;
     ensure!(counts.values().sum::<u64>() <= 1, "another client subscribes to its events");
     let flags = fetch_event_flags(connection)?.unwrap_or_default();
-    if flags.len() == EVENT_FLAGS.len() && has_required_flags(&flags) {
+    if flags.len() == ALL_EVENT_FLAGS.len() && includes_flags(&flags, ALL_EVENT_FLAGS) {
         redis::cmd("CONFIG").arg(("SET", EVENT_SETTING, "")).exec(connection)?;
     }
     Ok(())
@@ -91,7 +102,7 @@ fn restore_event_setting(connection: &mut Connection) -> Result<()> {
 
 impl Drop for ChangeFeed<'_> {
     fn drop(&mut self) {
-        if let Some(EventSetting { connection, is_changed: true }) = &mut self.setting
+        if let Some(EventSetting { connection, is_changed: true, .. }) = &mut self.setting
             && let Err(error) = connection.get_connection().and_then(restore_event_setting)
         {
             eprintln!("warning: a source node's {EVENT_SETTING} was not emptied again: {error:#}");
@@ -108,8 +119,8 @@ fn fetch_event_flags(connection: &mut Connection) -> Result<Option<String>> {
     }
 }
 
-fn has_required_flags(flags: &str) -> bool {
-    EVENT_FLAGS.chars().all(|flag| flags.contains(flag) || (flag != 'E' && flags.contains('A')))
+fn includes_flags(flags: &str, required_flags: &str) -> bool {
+    required_flags.chars().all(|flag| flags.contains(flag) || (flag != 'E' && flags.contains('A')))
 }
 
 impl<'a> ChangeFeed<'a> {
@@ -120,8 +131,10 @@ impl<'a> ChangeFeed<'a> {
             .exec(&mut connection)
             .context("the source refused CLIENT TRACKING, which needs Redis 6 or Valkey")?;
         redis::cmd("SUBSCRIBE").arg(INVALIDATION_CHANNEL).exec(&mut connection)?;
-        let channels =
-            EVENT_NAMES.map(|name| format!("__keyevent@{}__:{name}", connection.get_db()));
+        let names = EVENT_NAMES.iter().chain(&MEMBER_DELETE_EVENTS).chain(&TRIM_EVENTS);
+        let channels = Vec::from_iter(
+            names.map(|name| format!("__keyevent@{}__:{name}", connection.get_db())),
+        );
         connection
             .send_packed_command(&redis::cmd("SUBSCRIBE").arg(&channels).get_packed_command())?;
         let mut feed = Self {
@@ -151,7 +164,7 @@ impl<'a> ChangeFeed<'a> {
             );
             return Ok(());
         };
-        let is_changed = !has_required_flags(&flags);
+        let is_changed = !includes_flags(&flags, EVENT_FLAGS);
         if is_changed {
             let advice = format!(
                 "{node} does not report its deletes; run CONFIG SET {EVENT_SETTING} {flags}{EVENT_FLAGS} there"
@@ -159,12 +172,14 @@ impl<'a> ChangeFeed<'a> {
             ensure!(flags.is_empty(), advice);
             let mut command = redis::cmd("CONFIG");
             command
-                .arg(("SET", EVENT_SETTING, EVENT_FLAGS))
+                .arg(("SET", EVENT_SETTING, ALL_EVENT_FLAGS))
                 .exec(connection.get_connection()?)
                 .context(advice)?;
-            eprintln!("Set {EVENT_SETTING} to {EVENT_FLAGS} on {node} until the copy ends.");
+            eprintln!("Set {EVENT_SETTING} to {ALL_EVENT_FLAGS} on {node} until the copy ends.");
         }
-        self.setting = Some(EventSetting { connection, is_changed });
+        let has_all_flags = is_changed || includes_flags(&flags, ALL_EVENT_FLAGS);
+        let flags = if has_all_flags { ALL_EVENT_FLAGS } else { EVENT_FLAGS };
+        self.setting = Some(EventSetting { connection, is_changed, flags });
         Ok(())
     }
 
@@ -173,8 +188,9 @@ impl<'a> ChangeFeed<'a> {
         let Some(setting) = &mut self.setting else { return Ok(()) };
         ensure!(
             fetch_event_flags(setting.connection.get_connection()?)?
-                .is_some_and(|flags| has_required_flags(&flags)),
-            "its {EVENT_SETTING} no longer includes {EVENT_FLAGS}"
+                .is_some_and(|flags| includes_flags(&flags, setting.flags)),
+            "its {EVENT_SETTING} no longer includes {}",
+            setting.flags
         );
         Ok(())
     }
@@ -210,14 +226,18 @@ impl<'a> ChangeFeed<'a> {
         })?;
         self.receive_changes()?;
         let add_removals = |(key, row): (Vec<u8>, Row)| {
-            let removals = self.take_removals(&key, row.content == Content::Absent)?;
+            let removals = self.take_removals(&key, &row.content)?;
             Some((key, row, removals))
         };
         Ok(rows.into_iter().filter_map(add_removals).collect())
     }
 
     /// Returns `None` if it defers `key` to the next round.
-    fn take_removals(&mut self, key: &[u8], is_absent: bool) -> Option<Removals> {
+    fn take_removals(&mut self, key: &[u8], content: &Content) -> Option<Removals> {
+        let (is_absent, is_collection) =
+            (*content == Content::Absent, matches!(content, Content::Collection(..)));
+        let has_member_events =
+            self.setting.as_ref().is_some_and(|setting| setting.flags == ALL_EVENT_FLAGS);
         let (taken, later) = (self.taken_changes.get(key), self.later_changes.get_mut(key));
         let is_changed = taken.is_some() || later.is_some();
         let mut events = taken.copied().unwrap_or_default();
@@ -237,8 +257,12 @@ impl<'a> ChangeFeed<'a> {
             | Events { has_expired_field: true, field_delete_count: 0, .. } => {
                 MirroredDeletes::LastingData
             }
-            // The copy also loses the expired field, so the field of the HDEL is unknown.
-            Events { has_expired_field: true, .. } => MirroredDeletes::Key,
+            Events { field_delete_count: 0, .. } if is_collection && has_member_events => {
+                MirroredDeletes::Nothing
+            }
+            // The copy also loses the expired fields or trimmed members, so the deleted one is unknown.
+            Events { has_expired_field: true, .. }
+            | Events { is_trimmed: true, field_delete_count: 1.., .. } => MirroredDeletes::Key,
             Events { is_evicted: false, .. } if may_lack_events && is_changed && is_absent => {
                 MirroredDeletes::Key
             }
@@ -249,7 +273,8 @@ impl<'a> ChangeFeed<'a> {
             && (events.is_expired
                 || events.has_expired_field
                 || events.field_delete_count > 0
-                || (is_changed && self.setting.is_none()));
+                || (is_changed && self.setting.is_none())
+                || (is_changed && is_collection && !has_member_events));
         let is_recreated = events.is_expired && !is_absent;
         Some(Removals { deletes, is_evicted: events.is_evicted, is_recreated, is_ambiguous })
     }
@@ -295,6 +320,8 @@ impl<'a> ChangeFeed<'a> {
         let events = self.later_changes.entry(key.clone()).or_default();
         match name {
             Some("hdel") => events.field_delete_count += 1,
+            Some(name) if MEMBER_DELETE_EVENTS.contains(&name) => events.field_delete_count += 1,
+            Some(name) if TRIM_EVENTS.contains(&name) => events.is_trimmed = true,
             Some("expired") => events.is_expired = true,
             Some("hexpired") => {
                 (events.has_expired_field, self.field_expiry_key) = (true, Some(key))

@@ -5,6 +5,7 @@
 //! races with a read is reported again, which makes the copy converge. See `journal/migration.md`.
 
 mod changes;
+mod collections;
 mod comparison;
 mod floor;
 mod reusable_connection;
@@ -22,6 +23,7 @@ use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use tierkv_commands::{CommandError, MirroredDeletes};
 use tierkv_format::hash::HashEntry;
+use tierkv_format::{Feature, RecordKind};
 
 use self::changes::{ChangeFeed, Removals};
 pub use self::comparison::Comparison;
@@ -34,7 +36,7 @@ use super::options::parse_unix_ms;
 use super::sender::{ClusterClock, Sender};
 use super::state::ImportId;
 use super::summary::ImportSummary;
-use crate::slot_owners::Connect;
+use crate::slot_owners::{Connect, parse_features};
 use crate::snapshot_file::SnapshotRow;
 
 /// The scanned keys of one round, which waits for one commit.
@@ -90,17 +92,22 @@ impl<'a> Migration<'a> {
         source: (&str, &'a Connect<'a>),
         target: (&str, &'a Connect<'a>),
     ) -> Result<Self> {
-        let source = Server::discover(source.0, source.1).context("cannot use the source")?;
+        let mut source = Server::discover(source.0, source.1).context("cannot use the source")?;
+        let topology = Topology::fetch(&source).context("cannot use the source")?;
+        let (address, target) = (target.0, Server::discover(target.0, target.1)?);
+        let info = redis::cmd("INFO").arg("server").query(&mut target.connect(address)?)?;
+        source.reads_collections =
+            parse_features(&info).is_some_and(|features| features.contains(Feature::Collections));
         Ok(Self {
             options,
-            topology: Topology::fetch(&source).context("cannot use the source")?,
+            topology,
             source,
             later_nodes: Mutex::default(),
             summary: Mutex::default(),
             run_id: ImportId::new(0).get_tracked_job_id(),
             // Any row can hide a delete since the earlier run.
             needs_floor: options.resume.into(),
-            target: Server::discover(target.0, target.1)?,
+            target,
         })
     }
 
@@ -271,6 +278,11 @@ impl<'a> Migration<'a> {
         eprintln!(
             "All keys are copied{exceptions}; following changes. To cut over, stop the writers and press Ctrl-C."
         );
+        if bad_row_count > 0 && !self.source.reads_collections {
+            eprintln!(
+                "Sorted sets, sets and lists are not enabled in this cluster's stored format, so none is copied."
+            );
+        }
         if self.options.resume
             && !self.options.trust_source
             && deleted_row_count + deleted_field_count > 0
@@ -433,7 +445,7 @@ struct StoppedEarly;
 /// ledger entry.
 fn create_removal(key: &[u8], may_be_delete: bool) -> SnapshotRow<'_> {
     let (value, expiry_ms) = if may_be_delete { (None, None) } else { (Some(&b""[..]), Some(1)) };
-    SnapshotRow { key, value, fields: Vec::new(), expiry_ms }
+    SnapshotRow { key, value, value_kind: RecordKind::String, fields: Vec::new(), expiry_ms }
 }
 
 /// A key of an unsupported type becomes a removal, so that no older value remains.
@@ -442,7 +454,9 @@ fn convert_row<'a>(key: &'a [u8], row: &'a Row, clock: ClusterClock) -> Snapshot
         ttl_ms.map(|ttl_ms| clock.to_unix_ms(reply_time) + ttl_ms)
     };
     let (value, fields, ttl_ms) = match &row.content {
-        Content::String(value) => (Some(&value[..]), Vec::new(), row.ttl_ms),
+        Content::String(value) | Content::Collection(_, value) => {
+            (Some(&value[..]), Vec::new(), row.ttl_ms)
+        }
         Content::Hash(fields) => {
             let entries = fields.iter().zip(&row.field_ttls_ms).map(|((field, value), ttl_ms)| {
                 HashEntry { field, value, expiry_ms: get_expiry(*ttl_ms, row.field_reply_time) }
@@ -451,7 +465,9 @@ fn convert_row<'a>(key: &'a [u8], row: &'a Row, clock: ClusterClock) -> Snapshot
         }
         Content::Absent | Content::Unsupported(_) => (None, Vec::new(), None),
     };
-    SnapshotRow { key, value, fields, expiry_ms: get_expiry(ttl_ms, row.reply_time) }
+    let value_kind =
+        if let Content::Collection(kind, _) = row.content { kind } else { RecordKind::String };
+    SnapshotRow { key, value, value_kind, fields, expiry_ms: get_expiry(ttl_ms, row.reply_time) }
 }
 
 fn run_in_parallel<T: Send, R: Send>(

@@ -4,10 +4,11 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, ensure};
 use redis::{Connection, InfoDict, Value, from_redis_value};
-use tierkv_format::get_slot;
+use tierkv_format::{RecordKind, get_slot};
 
+use super::collections::{parse_collection, plan_pipelines};
 use super::reusable_connection::{REPLY_TIMEOUT, ReusableConnection};
 use crate::import::sender::{STALL_TIMEOUT, Sender};
 use crate::slot_owners::{Connect, fetch_owners, is_transient};
@@ -22,6 +23,8 @@ pub struct Server<'a> {
     /// The owner's address by first slot.
     owners: BTreeMap<u16, String>,
     has_field_expiry: bool,
+    /// Otherwise a collection is [`Content::Unsupported`].
+    pub reads_collections: bool,
 }
 
 impl<'a> Server<'a> {
@@ -34,7 +37,12 @@ impl<'a> Server<'a> {
         };
         let commands: Vec<Value> =
             redis::cmd("COMMAND").arg(&["INFO", "HPTTL"]).query(&mut connection)?;
-        Ok(Self { connect, owners, has_field_expiry: commands != [Value::Nil] })
+        Ok(Self {
+            connect,
+            owners,
+            has_field_expiry: commands != [Value::Nil],
+            reads_collections: true,
+        })
     }
 
     /// Returns the current owners, from the first known node that answers.
@@ -155,6 +163,8 @@ pub enum Content {
     String(Vec<u8>),
     /// Holds the fields and values in the order of HGETALL.
     Hash(Vec<(Vec<u8>, Vec<u8>)>),
+    /// Holds the encoded value.
+    Collection(RecordKind, Vec<u8>),
     /// Holds the name of the type.
     Unsupported(String),
 }
@@ -251,10 +261,18 @@ impl<'a> RowReader<'a> {
         keys: &Keys,
         mut visit: impl FnMut(&[u8], Row) -> Result<()>,
     ) -> Result<()> {
-        let has_field_expiry = self.server.has_field_expiry;
+        let Server { has_field_expiry, reads_collections, .. } = *self.server;
         self.run_pipelines(keys, |connection, keys| {
             let clock = ServerClock::fetch(connection)?;
-            let mut rows = read_contents(connection, keys, &clock)?;
+            let mut rows = read_contents(connection, keys, &clock, &READS[..2])?;
+            if reads_collections {
+                for indexes in plan_pipelines(connection, keys, &mut rows)? {
+                    // A key may have any type by now.
+                    let keys = Vec::from_iter(indexes.iter().map(|index| keys[*index]));
+                    let collections = read_contents(connection, &keys, &clock, &READS)?;
+                    indexes.into_iter().zip(collections).for_each(|(index, row)| rows[index] = row);
+                }
+            }
             if has_field_expiry {
                 read_field_ttls(connection, keys, &clock, &mut rows)?;
             }
@@ -263,38 +281,56 @@ impl<'a> RowReader<'a> {
     }
 }
 
+/// A type, the command that reads its whole value, and the arguments after the key.
+type Read = (RecordKind, &'static str, &'static [&'static str]);
+const READS: [Read; 5] = [
+    (RecordKind::String, "GET", &[]),
+    (RecordKind::Hash, "HGETALL", &[]),
+    (RecordKind::SortedSet, "ZRANGE", &["0", "-1", "WITHSCORES"]),
+    (RecordKind::Set, "SMEMBERS", &[]),
+    (RecordKind::List, "LRANGE", &["0", "-1"]),
+];
+
+/// Reads each key in one transaction. A type that `reads` lacks is [`Content::Unsupported`].
 fn read_contents(
     connection: &mut Connection,
     keys: &[&[u8]],
     clock: &ServerClock,
+    reads: &[Read],
 ) -> Result<Vec<Row>> {
-    const COMMANDS: [&str; 4] = ["TYPE", "GET", "HGETALL", "PTTL"];
     let (mut pipeline, request_time) = (redis::pipe(), Instant::now());
     for key in keys {
         pipeline.cmd("MULTI");
-        for command in COMMANDS {
-            pipeline.cmd(command).arg(key);
+        for (_, command, arguments) in reads {
+            pipeline.cmd(command).arg(key).arg(arguments);
         }
-        pipeline.cmd("EXEC").cmd("TIME");
+        pipeline.cmd("TYPE").arg(key).cmd("PTTL").arg(key).cmd("EXEC").cmd("TIME");
     }
     connection.send_packed_command(&pipeline.get_packed_pipeline())?;
+    let command_count = reads.len() + 2;
     let receive_row = |_| {
-        for _ in 0..=COMMANDS.len() {
+        for _ in 0..=command_count {
             connection.recv_response()?.extract_error()?;
         }
-        // The array holds WRONGTYPE for the command of the other type.
-        let replies = match connection.recv_response()? {
+        // The array holds WRONGTYPE for the commands of the other types.
+        let mut replies = match connection.recv_response()? {
             Value::Array(replies) => replies,
             other => other.extract_error().map(|_| Vec::new())?,
         };
-        let Ok([type_name, string, hash, ttl]) = <[Value; 4]>::try_from(replies) else {
-            bail!("EXEC did not return a reply for each command");
-        };
-        let content = match from_redis_value::<String>(type_name)?.as_str() {
-            "none" => Content::Absent,
-            "string" => Content::String(from_redis_value(string.extract_error()?)?),
-            "hash" => Content::Hash(from_redis_value(hash.extract_error()?)?),
-            name => Content::Unsupported(name.to_owned()),
+        ensure!(replies.len() == command_count, "EXEC did not return a reply for each command");
+        let ttl = replies.remove(reads.len() + 1);
+        let name: String = from_redis_value(replies.remove(reads.len()).extract_error()?)?;
+        let mut replies = reads.iter().map(|(kind, ..)| *kind).zip(replies);
+        let content = match replies.find(|(kind, _)| kind.get_type_name() == Some(&name)) {
+            None if name == "none" => Content::Absent,
+            None => Content::Unsupported(name),
+            Some((RecordKind::String, reply)) => {
+                Content::String(from_redis_value(reply.extract_error()?)?)
+            }
+            Some((RecordKind::Hash, reply)) => {
+                Content::Hash(from_redis_value(reply.extract_error()?)?)
+            }
+            Some((kind, reply)) => parse_collection(kind, reply)?,
         };
         let field_count = if let Content::Hash(fields) = &content { fields.len() } else { 0 };
         Ok(Row {

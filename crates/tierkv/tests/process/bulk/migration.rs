@@ -97,7 +97,7 @@ fn ttls_are_kept_erased_keys_stay_absent_and_differences_are_counted() {
         "HSET a*hash f 1 g 2",
         "HEXPIRE a*hash 500 FIELDS 1 g",
         "SET a*erased SECRET",
-        "RPUSH a*list v",
+        "XADD a*stream * f v",
         "SET another v",
     ] {
         assert!(!matches!(source.execute(command), ValkeyReply::Error(_)), "{command}");
@@ -110,7 +110,9 @@ fn ttls_are_kept_erased_keys_stay_absent_and_differences_are_counted() {
     assert!(!migration.terminate(WAIT_TIMEOUT));
     let log = std::fs::read_to_string(log_file).unwrap();
     assert!(
-        log.contains("Equal keys: 2\nOnly in the source: 1\nOf the unsupported type \"list\": 1\n"),
+        log.contains(
+            "Equal keys: 2\nOnly in the source: 1\nOf the unsupported type \"stream\": 1\n"
+        ),
         "{log}"
     );
     assert!(matches!(client.run_command(&["TTL", "a*string"]), Reply::Integer(700..=1001)));

@@ -1,5 +1,6 @@
 //! `import` and `export` against real nodes.
 
+mod collections;
 mod deletes;
 mod directories;
 mod erased_keys;

@@ -1,0 +1,298 @@
+//! Sorted sets, sets and lists in `export`, `import`, `migrate` and `verify`.
+
+use std::sync::Arc;
+
+use arrow_array::builder::{BinaryBuilder, Float64Builder, ListBuilder, StructBuilder};
+use arrow_array::cast::AsArray;
+use arrow_array::{ArrayRef, RecordBatch, StringArray};
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use redis::{Connection, Value};
+use tempfile::TempDir;
+use tierkv_testkit::valkey::Valkey;
+
+use super::migration::create_migrate_command;
+use super::migration_deletes::{finish_migration, run_commands};
+use super::{Fixture, connect, create_import, format_summary};
+use crate::harness::{
+    Cluster, ObjectStore, SMALL_SIZE_FLAGS, StoreKind, run_to_success, wait_until,
+};
+
+const WRITES: [&str; 5] = [
+    "ZADD {a}zset -inf a 0.1 b 1e300 c inf d",
+    "SADD {a}set a b c",
+    "RPUSH {a}list b a c a",
+    "RPUSH {a}trimmed a b c",
+    "EXPIRE {a}zset 1000",
+];
+const LARGE_MEMBER_COUNT: usize = 100_000;
+
+fn connect_to_source(source: &Valkey) -> Connection {
+    redis::Client::open(format!("redis://{}", source.address)).unwrap().get_connection().unwrap()
+}
+
+fn write_large_collections(connection: &mut Connection) {
+    let members = Vec::from_iter((0..LARGE_MEMBER_COUNT).map(|index| format!("\0{index}")));
+    let pairs = Vec::from_iter((0..).map(|index| f64::from(index % 999) / 7.0).zip(&members));
+    redis::cmd("ZADD").arg("large-zset").arg(pairs).exec(connection).unwrap();
+    redis::cmd("SADD").arg("large-set").arg(&members).exec(connection).unwrap();
+    redis::cmd("RPUSH").arg("large-list").arg(&members).arg("").exec(connection).unwrap();
+}
+
+/// Returns the members, each of a sorted set with its score. Those of a set are sorted.
+fn read_members(connection: &mut Connection, key: &str) -> String {
+    let type_name: String = redis::cmd("TYPE").arg(key).query(connection).unwrap();
+    let mut members: Vec<String> = match &*type_name {
+        "zset" => {
+            let pairs: Vec<(String, f64)> =
+                redis::cmd("ZRANGE").arg((key, 0, -1, "WITHSCORES")).query(connection).unwrap();
+            pairs.iter().map(|(member, score)| format!("{member}={score:?}")).collect()
+        }
+        "set" => redis::cmd("SMEMBERS").arg(key).query(connection).unwrap(),
+        _ => redis::cmd("LRANGE").arg((key, 0, -1)).query(connection).unwrap(),
+    };
+    if type_name == "set" {
+        members.sort();
+    }
+    members.join(" ")
+}
+
+fn read_all_members(connection: &mut Connection) -> [String; 6] {
+    ["{a}zset", "{a}set", "{a}list", "large-zset", "large-set", "large-list"]
+        .map(|key| read_members(connection, key))
+}
+
+impl Fixture {
+    fn start_with_collections() -> Self {
+        let fixture = Self::start();
+        fixture.run_commands(&WRITES);
+        fixture
+    }
+
+    fn run_commands(&self, commands: &[&str]) {
+        commands.iter().for_each(|command| _ = self.run_command(command));
+    }
+
+    /// Returns the arguments of a plain and of a bulk import.
+    fn list_import_variants(&self, arguments: &str) -> [String; 2] {
+        [arguments.into(), self.format_bulk_arguments(arguments)]
+    }
+
+    #[track_caller]
+    fn assert_members(&self, key: &str, expected_members: &str) {
+        assert_eq!(read_members(&mut connect(&self.cluster), key), expected_members, "key {key}");
+    }
+
+    #[track_caller]
+    fn assert_ttls(&self) {
+        assert!(matches!(self.run_command("TTL {a}zset"), Value::Int(700..=1001)));
+        assert_eq!(self.run_command("TTL {a}list"), Value::Int(-1));
+    }
+
+    fn format_foreign_export(&self) -> String {
+        format!("{}/export --accept-lost-deletes", self.directory.path().display())
+    }
+}
+
+#[test]
+fn export_restores_collections_in_another_cluster() {
+    let source = Fixture::start_with_collections();
+    write_large_collections(&mut connect(&source.cluster));
+    // These are logged as edits.
+    source.run_commands(&["ZADD large-zset 5 new", "SADD large-set new", "LPOP large-list"]);
+    source.run_export();
+    let expected = read_all_members(&mut connect(&source.cluster));
+    for variant_index in 0..2 {
+        let mut target = Fixture::start();
+        target.run_commands(&["SET {a}list old EX 100", "SADD {a}set old"]);
+        let arguments =
+            &target.list_import_variants(&source.format_foreign_export())[variant_index];
+        assert_eq!(target.run_import(arguments), format_summary(7, 0, 0));
+        assert_eq!(target.run_command("ZREM large-zset new"), Value::Int(1));
+        target.run_command("ZADD large-zset 5 new");
+        target.cluster.kill_all_nodes();
+        target.cluster.start_all_nodes();
+        assert!(read_all_members(&mut connect(&target.cluster)) == expected, "{arguments}");
+        target.assert_ttls();
+        run_to_success(&mut target.cluster.store.create_command(&["verify"]));
+    }
+}
+
+#[test]
+fn import_drops_removed_members_but_not_trimmed_ones() {
+    for variant_index in 0..2 {
+        let fixture = Fixture::start_with_collections();
+        fixture.run_commands(&["SADD erased a", "SADD emptied a"]);
+        fixture.run_export();
+        fixture.run_commands(&["ZREM {a}zset b", "ZPOPMAX {a}zset", "ZREMRANGEBYRANK {a}zset 0 0"]);
+        fixture.run_commands(&["SREM {a}set a", "RPOP {a}list", "LTRIM {a}trimmed 0 0"]);
+        fixture.run_commands(&["ERASE erased", "SPOP emptied"]);
+        let output = fixture.run_import(&fixture.list_import_variants("export")[variant_index]);
+        assert_eq!(output, format_summary(5, 1, 6));
+        fixture.assert_members("{a}zset", "a=-inf c=1e300");
+        fixture.assert_members("{a}set", "b c");
+        fixture.assert_members("{a}list", "b c");
+        fixture.assert_members("{a}trimmed", "a b c");
+        assert_eq!(fixture.run_command("EXISTS erased emptied"), Value::Int(0));
+        fixture.assert_ttls();
+    }
+}
+
+/// Exports the cluster, and returns the name and the rows of its one file with collections.
+fn export_collections(fixture: &Fixture) -> (String, RecordBatch) {
+    fixture.run_export();
+    let name = "export/namespace-00002.parquet";
+    let file = std::fs::File::open(fixture.directory.path().join(name)).unwrap();
+    let reader = ParquetRecordBatchReaderBuilder::try_new(file).unwrap();
+    // Release 0.2.0 refuses this version.
+    assert_eq!(reader.schema().metadata()["tierkv.export"], "3");
+    (name.into(), reader.build().unwrap().next().unwrap().unwrap())
+}
+
+#[test]
+fn collection_that_is_written_during_an_import_is_kept() {
+    for variant_index in 0..2 {
+        let fixture = Fixture::start_with_collections();
+        let (directory, (name, _)) = (fixture.directory.path(), export_collections(&fixture));
+        fixture.run_command("SADD {a}set earlier");
+        let arguments = &fixture.list_import_variants(
+            "- --format parquet --accept-lost-deletes --accept-unverified-export",
+        )[variant_index];
+        let mut import = create_import(&fixture.cluster, directory, arguments)
+            .stdin(std::process::Stdio::piped())
+            .spawn()
+            .unwrap();
+        wait_until("the import starts", || directory.join("tierkv-import-state.json").exists());
+        fixture.run_commands(&["RPUSH {a}list new", "LTRIM {a}trimmed 1 0"]);
+        let mut file = std::fs::File::open(directory.join(name)).unwrap();
+        std::io::copy(&mut file, &mut import.stdin.take().unwrap()).unwrap();
+        // A plain import reports its withheld rows.
+        assert_eq!(import.wait().unwrap().success(), variant_index == 1);
+        fixture.assert_members("{a}set", "a b c");
+        fixture.assert_members("{a}list", "b a c a new");
+        fixture.assert_members("{a}trimmed", "");
+    }
+}
+
+#[test]
+fn malformed_collection_is_a_bad_row_and_keeps_its_key() {
+    let fixture = Fixture::start();
+    fixture.run_command("SADD {a}set a");
+    let (_, batch) = export_collections(&fixture);
+    let cases: [(&str, &[Option<f64>], &str); 8] = [
+        ("zset", &[Some(1.0), Some(2.0)], "repeated"),
+        ("zset", &Vec::from_iter((0..200).map(|score| Some(f64::from(score)))), "repeated"),
+        ("set", &[None, None], "repeated"),
+        ("zset", &[Some(f64::NAN)], "NaN"),
+        ("zset", &[None], "null"),
+        ("list", &[], "no members"),
+        ("hash", &[None], "does not match"),
+        ("stream", &[], "is unknown"),
+    ];
+    for (type_name, scores, expected_message) in cases {
+        let fields = batch["members"].as_list::<i32>().values().as_struct().fields().clone();
+        let mut lists = ListBuilder::new(StructBuilder::from_fields(fields, 0));
+        for score in scores {
+            lists.values().field_builder::<BinaryBuilder>(0).unwrap().append_value("SECRET");
+            lists.values().field_builder::<Float64Builder>(1).unwrap().append_option(*score);
+            lists.values().append(true);
+        }
+        lists.append(true);
+        let columns =
+            ["key", "value", "fields", "expires_at_ms"].map(|name| (name, batch[name].clone()));
+        let types: ArrayRef = Arc::new(StringArray::from(vec![type_name]));
+        let columns =
+            columns.into_iter().chain([("type", types), ("members", Arc::new(lists.finish()))]);
+        fixture.write_batch("edited.parquet", &RecordBatch::try_from_iter(columns).unwrap());
+        fixture.assert_import_fails(
+            "edited.parquet --accept-lost-deletes --accept-unverified-export",
+            expected_message,
+        );
+        fixture.assert_members("{a}set", "a");
+    }
+}
+
+#[test]
+#[ignore = "needs valkey-server on PATH"]
+fn cluster_without_the_feature_refuses_collections() {
+    let (exported, store) =
+        (Fixture::start_with_collections(), ObjectStore::start(StoreKind::StandIn));
+    exported.run_export();
+    run_to_success(&mut store.create_command(&["init", "--namespaces=3"]));
+    let cluster = Cluster::start_on_store(store, 1, SMALL_SIZE_FLAGS.to_string());
+    let (target, source) =
+        (Fixture { cluster, directory: TempDir::new().unwrap() }, Valkey::start(&[]));
+    for arguments in target.list_import_variants(&exported.format_foreign_export()) {
+        target.assert_import_fails(&arguments, "lists are not enabled");
+    }
+    run_commands(&source, &WRITES);
+    target.assert_cutover_fails(target.start_migration(&source, &[]), "lists are not enabled");
+    assert_eq!(target.run_command("DBSIZE"), Value::Int(0));
+}
+
+#[test]
+#[ignore = "needs valkey-server on PATH"]
+fn migration_follows_and_compares_collections() {
+    let (source, fixture) = (Valkey::start(&[]), Fixture::start());
+    run_commands(&source, &WRITES);
+    run_commands(&source, &["SADD to-string a", "SET to-set a", "SADD emptied a"]);
+    write_large_collections(&mut connect_to_source(&source));
+    let assert_equal_members = || {
+        let expected = read_all_members(&mut connect_to_source(&source));
+        assert!(read_all_members(&mut connect(&fixture.cluster)) == expected);
+    };
+    let migration = fixture.start_migration(&source, &[]);
+    assert_equal_members();
+    finish_migration(&fixture, migration, || {
+        run_commands(&source, &["ZINCRBY {a}zset 0.2 b", "LSET {a}list 0 z", "SPOP emptied"]);
+        run_commands(
+            &source,
+            &["ZADD large-zset 1 new", "SPOP large-set 9", "LTRIM large-list 5 -1"],
+        );
+        run_commands(&source, &["SET to-string b", "SUNIONSTORE to-set {a}set"]);
+    });
+    assert_equal_members();
+    fixture.assert_ttls();
+    fixture.assert_members("to-set", "a b c");
+
+    run_commands(&source, &["ZADD large-zset 1.0000000000000002 new", "RPOPLPUSH {a}list {a}list"]);
+    run_commands(&source, &["SADD {a}set d", "PERSIST {a}zset"]);
+    let members = vec![vec![0_u8; 1 << 20]; 17];
+    redis::cmd("RPUSH")
+        .arg("oversized")
+        .arg(members)
+        .exec(&mut connect_to_source(&source))
+        .unwrap();
+    let output =
+        create_migrate_command(&source, &fixture.cluster, &["--compare"]).output().unwrap();
+    let expected = "Equal keys: 5\nWith another value or TTL: 4\nOf the unsupported type \"list above 16777216 bytes\": 1\n";
+    assert!(!output.status.success() && output.stdout == expected.as_bytes(), "{output:?}");
+}
+
+#[test]
+#[ignore = "needs valkey-server on PATH"]
+fn migration_records_removed_members_and_trimmed_ones_only_without_their_events() {
+    let exported = Fixture::start_with_collections();
+    exported.run_command("ZADD lexical 0 a 0 b");
+    exported.run_export();
+    for (flags, expected_trimmed) in [("", "a b c"), ("Eghxe", "a")] {
+        let (source, fixture) =
+            (Valkey::start(&["--notify-keyspace-events", flags]), Fixture::start());
+        run_commands(&source, &WRITES);
+        run_commands(&source, &["ZADD lexical 0 a 0 b"]);
+        finish_migration(&fixture, fixture.start_migration(&source, &[]), || {
+            run_commands(&source, &["ZREM {a}zset b", "ZPOPMAX {a}zset", "SREM {a}set a"]);
+            run_commands(
+                &source,
+                &["LPOP {a}list", "LTRIM {a}trimmed 0 0", "ZREMRANGEBYLEX lexical - [a"],
+            );
+        });
+        fixture.write_file("rows.csv", "key,a\nk,1\n");
+        fixture.assert_import_fails("rows.csv", "--accept-lost-deletes");
+        fixture.run_import(&exported.format_foreign_export());
+        fixture.assert_members("{a}zset", "a=-inf c=1e300");
+        fixture.assert_members("{a}set", "b c");
+        fixture.assert_members("{a}list", "a c a");
+        fixture.assert_members("lexical", "b=0.0");
+        fixture.assert_members("{a}trimmed", expected_trimmed);
+    }
+}
