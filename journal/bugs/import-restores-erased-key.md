@@ -19,7 +19,10 @@ The entry of an `ERASE` was kept forever, but applied only to older sources, as 
 It applies to every source (L10), and an import that drops over half of its rows exits with status 1.
 
 A row that was written after its `ERASE` must still survive an export and a restore. The export's batch and branch already prove that order (L3), so its format stays.
-`--restore-erased` ignores the entry instead of comparing its time. Otherwise it could not undo a mistaken `ERASE` from the last export.
+`--restore-erased` compares the entry with the start of the command, not with the source time. Otherwise it could not undo a mistaken `ERASE` from the last export.
+At first it relied on the tracking of concurrent writes instead. `migrate` and `--replace-concurrent-writes` have none, so they also undid an `ERASE` that followed their start.
+
+Beside owners of 0.2.0, an import restored 37 of 60 erased keys. It now refuses to start if it finds such an owner.
 
 ## Cost
 

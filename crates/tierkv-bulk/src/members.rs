@@ -17,6 +17,12 @@ pub enum MembersError {
     WrongType,
 }
 
+/// Returns 0 unless `value` is a collection.
+pub fn count_members(kind: RecordKind, value: &[u8]) -> usize {
+    let view = kind.is_collection().then(|| CollectionView::parse(kind, value).ok()).flatten();
+    view.map_or(0, |view| view.get_member_count())
+}
+
 pub fn encode_members(
     kind: RecordKind,
     seed: u32,

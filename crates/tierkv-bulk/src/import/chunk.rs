@@ -12,6 +12,7 @@ use tierkv_format::record::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 use super::ingest::{EncodedRows, RowEncoder};
 use super::state::ImportId;
 use crate::export_manifest::ExportedSnapshot;
+use crate::members::count_members;
 use crate::snapshot_file::SnapshotRow;
 
 const CHUNK_ROW_COUNT: u64 = 1 << 18;
@@ -81,6 +82,8 @@ pub struct Transaction {
     pub bytes: Vec<u8>,
     /// The row of each command after ONCE.
     pub origins: Vec<Origin>,
+    /// The number of fields or members of each of those rows.
+    pub field_counts: Vec<usize>,
     /// Where each of those commands starts in `bytes`.
     command_offsets: Vec<usize>,
     routing_key: Vec<u8>,
@@ -98,7 +101,11 @@ impl Transaction {
     pub fn split_in_half(&self) -> Option<[Self; 2]> {
         let row_count = self.origins.len();
         let create_part = |(part_index, rows): (u8, std::ops::Range<usize>)| {
-            let mut part = Self { origins: self.origins[rows.clone()].into(), ..Self::default() };
+            let mut part = Self {
+                origins: self.origins[rows.clone()].into(),
+                field_counts: self.field_counts[rows.clone()].into(),
+                ..Self::default()
+            };
             part.encode_header(&self.routing_key, format!("{}-{part_index}", self.request_id));
             for index in rows {
                 let end = self.command_offsets.get(index + 1).copied().unwrap_or(self.bytes.len());
@@ -139,6 +146,12 @@ impl Transaction {
         arguments.extend(filter.mirror_arguments.iter().map(String::as_bytes));
         arguments.extend(filter.batch_arguments.iter().map(String::as_bytes));
         arguments.extend(filter.job_id.iter().flat_map(|id| [b"JOB", id.as_bytes()]));
+        arguments.extend(
+            filter
+                .restore_before_ms
+                .iter()
+                .flat_map(|time_ms| [b"RESTOREERASED", time_ms.as_bytes()]),
+        );
         arguments.extend(wide_row.map(|_| &b"ENCODED"[..]));
         if let Some(expiry_ms) = &expiry_ms {
             arguments.extend([b"PXAT", expiry_ms.as_bytes()]);
@@ -172,6 +185,9 @@ impl Transaction {
         self.command_offsets.push(self.bytes.len());
         self.encode_command(&arguments);
         self.origins.push(origin);
+        self.field_counts.push(
+            row.fields.len() + row.value.map_or(0, |value| count_members(row.value_kind, value)),
+        );
     }
 }
 
@@ -188,6 +204,7 @@ struct Filter {
     source_time_ms: String,
     batch_arguments: Vec<String>,
     job_id: Option<String>,
+    restore_before_ms: Option<String>,
     mirror_arguments: Vec<String>,
     keywords: Vec<&'static [u8]>,
 }
@@ -232,6 +249,7 @@ impl ChunkBuilder {
                 source_time_ms: String::new(),
                 batch_arguments: Vec::new(),
                 job_id: None,
+                restore_before_ms: None,
                 mirror_arguments: Vec::new(),
                 keywords,
             },
@@ -262,6 +280,11 @@ impl ChunkBuilder {
     /// Makes the owners withhold the rows that would replace a write since the start of the import.
     pub fn keep_concurrent_writes(&mut self) {
         self.filter.job_id = Some(self.id.get_tracked_job_id().to_string());
+    }
+
+    /// Makes the owners ignore each ERASE that precedes `before_ms` on the cluster's clock.
+    pub fn restore_erased_keys(&mut self, before_ms: Option<u64>) {
+        self.filter.restore_before_ms = before_ms.map(|time_ms| time_ms.to_string());
     }
 
     /// Makes the following rows those of a live source.

@@ -74,11 +74,13 @@ fn read_chunks(
     options: &ImportOptions,
     files: &[InputFile],
     id: ImportId,
+    restore_before_ms: Option<u64>,
     encoder: Option<RowEncoder>,
     use_chunk: impl FnMut(Chunk) -> Result<()>,
 ) -> Result<()> {
     let (chunk_sender, chunks) = sync_channel(0);
     let mut builder = ChunkBuilder::new(id, options.list_filter_keywords(), encoder, chunk_sender);
+    builder.restore_erased_keys(restore_before_ms);
     if !options.replace_concurrent_writes {
         builder.keep_concurrent_writes();
     }
@@ -245,36 +247,41 @@ fn send_files(
     }
 
     let mut skipped_count = state.chunk_count;
-    let result = read_chunks(options, &files, state.id, None, |mut chunk| {
-        if let Some(count) = skipped_count.checked_sub(1) {
-            skipped_count = count;
-            return Ok(());
-        }
-        let mut bad_rows = std::mem::take(&mut chunk.bad_rows);
-        let is_within_limit =
-            state.summary.bad_row_count + bad_rows.len() as u64 <= options.max_bad_rows;
-        if is_within_limit {
-            state.save_progress()?;
-            // A split saves the state, whose summary must count only complete chunks.
-            let mut summary = ImportSummary::default();
-            let result = sender.send_chunk(&chunk, &mut summary, Some(state));
-            print_withheld_rows(std::mem::take(&mut sender.withheld_rows), &files, &progress);
-            let mut refused_rows = result?;
-            state.summary.add_counts(summary);
-            state.summary.has_uncertain_deletes |=
-                (std::mem::take(&mut sender.slots_with_deletions).iter())
-                    .any(|slot| unverified_namespaces.contains(&slot_map.get_namespace(*slot)));
-            state.split_transactions.clear();
-            bad_rows.append(&mut refused_rows);
-        }
-        print_bad_rows(&mut bad_rows, options, &files, &progress);
-        ensure!(is_within_limit, "more than --max-bad-rows {} rows are bad", options.max_bad_rows);
-        state.summary.bad_row_count += bad_rows.len() as u64;
-        state.chunk_count += 1;
-        progress.set_position(chunk.input_offset);
-        progress.set_message(format!("{} rows", state.summary.row_count));
-        Ok(())
-    });
+    let result =
+        read_chunks(options, &files, state.id, state.restore_before_ms, None, |mut chunk| {
+            if let Some(count) = skipped_count.checked_sub(1) {
+                skipped_count = count;
+                return Ok(());
+            }
+            let mut bad_rows = std::mem::take(&mut chunk.bad_rows);
+            let is_within_limit =
+                state.summary.bad_row_count + bad_rows.len() as u64 <= options.max_bad_rows;
+            if is_within_limit {
+                state.save_progress()?;
+                // A split saves the state, whose summary must count only complete chunks.
+                let mut summary = ImportSummary::default();
+                let result = sender.send_chunk(&chunk, &mut summary, Some(state));
+                print_withheld_rows(std::mem::take(&mut sender.withheld_rows), &files, &progress);
+                let mut refused_rows = result?;
+                state.summary.add_counts(summary);
+                state.summary.has_uncertain_deletes |=
+                    (std::mem::take(&mut sender.slots_with_deletions).iter())
+                        .any(|slot| unverified_namespaces.contains(&slot_map.get_namespace(*slot)));
+                state.split_transactions.clear();
+                bad_rows.append(&mut refused_rows);
+            }
+            print_bad_rows(&mut bad_rows, options, &files, &progress);
+            ensure!(
+                is_within_limit,
+                "more than --max-bad-rows {} rows are bad",
+                options.max_bad_rows
+            );
+            state.summary.bad_row_count += bad_rows.len() as u64;
+            state.chunk_count += 1;
+            progress.set_position(chunk.input_offset);
+            progress.set_message(format!("{} rows", state.summary.row_count));
+            Ok(())
+        });
     progress.finish_and_clear();
     result.and_then(|()| state.check_generations(&sender.owners))
 }

@@ -142,7 +142,6 @@ impl ImportOptions {
         let keywords = [
             self.accept_lost_deletes.then_some("ACCEPTLOST"),
             self.undo_flushall.then_some("IGNOREFLUSH"),
-            self.restore_erased.then_some("RESTOREERASED"),
         ];
         keywords.into_iter().flatten().map(str::as_bytes).collect()
     }

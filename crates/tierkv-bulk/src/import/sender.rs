@@ -327,7 +327,9 @@ fn count_rows(
     summary: &mut ImportSummary,
     withheld_rows: &mut Vec<Origin>,
 ) -> Vec<BadRow> {
-    let parse_reply = |reply: &Value| match reply {
+    let parse_reply = |reply: &Value, field_count: usize| match reply {
+        // A row that has lost all of its fields only removes its key.
+        Value::Int(count @ 1..) if *count as usize == field_count => Ok(RowOutcome::Deleted),
         Value::Int(count @ 0..) => Ok(RowOutcome::Written { dropped_field_count: *count as u64 }),
         Value::Nil => Ok(RowOutcome::Unknown),
         Value::Int(-1) => Ok(RowOutcome::Deleted),
@@ -338,8 +340,10 @@ fn count_rows(
         _ => Err("the reply to IMPORT is malformed".to_owned()),
     };
     let mut refused_rows = Vec::new();
-    for (origin, reply) in transaction.origins.iter().zip(replies) {
-        match parse_reply(reply) {
+    for ((origin, field_count), reply) in
+        transaction.origins.iter().zip(&transaction.field_counts).zip(replies)
+    {
+        match parse_reply(reply, *field_count) {
             Ok(outcome) => {
                 summary.count_row(outcome);
                 withheld_rows.extend(matches!(outcome, RowOutcome::Withheld).then_some(*origin));

@@ -89,6 +89,9 @@ pub struct ImportState {
     /// Some owners may not record the writes since the start of an import without `--bulk`.
     #[serde(default)]
     pub is_tracking_incomplete: bool,
+    /// With `--restore-erased`, the cluster's time at the first start of the command.
+    #[serde(default)]
+    pub restore_before_ms: Option<u64>,
     #[serde(default)]
     generations: Generations,
     #[serde(default)]
@@ -128,6 +131,9 @@ impl ImportState {
             ingest_ids: BTreeMap::new(),
             early_writes: BTreeSet::new(),
             is_tracking_incomplete: false,
+            restore_before_ms: options
+                .restore_erased
+                .then(|| target.unix_ms - options.process_start_time.elapsed().as_millis() as u64),
             generations: Generations::new(),
             release: RELEASE.into(),
             fingerprint: compute_fingerprint((

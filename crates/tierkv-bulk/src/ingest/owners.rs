@@ -49,7 +49,7 @@ impl<'a> OwnerClient<'a> {
         let mut command = create_command("BEGIN", namespace, &[job_id, source.time_ms]);
         command.arg(source.accepts_lost_deletes.then_some("ACCEPTLOST"));
         command.arg(source.ignores_flushall.then_some("IGNOREFLUSH"));
-        command.arg(source.restores_erased.then_some("RESTOREERASED"));
+        command.arg(source.restore_before_ms.map(|_| "RESTOREERASED"));
         let (state, ingest_id, remaining_ms) = self.send_step(namespace, &command)?;
         Ok(match &*state {
             "open" => {

@@ -76,7 +76,8 @@ pub struct ImportRow<'a> {
     pub job_id: Option<u64>,
     pub accepts_lost_deletes: bool,
     pub ignores_flushall: bool,
-    pub restores_erased: bool,
+    /// The time before which an ERASE is ignored.
+    pub restore_before_ms: Option<u64>,
     pub mirror_id: Option<u64>,
     /// The run of `tierkv migrate` that must be open.
     pub migration_id: Option<u64>,
@@ -158,7 +159,7 @@ impl<'a> ImportRow<'a> {
         let (mut source_id, mut mirrored_deletes) =
             (MIRROR_IDS.start, MirroredDeletes::LastingData);
         let (mut trusts_source, mut branch_id, mut job_id) = (false, 0, None);
-        let (mut migration_id, mut restores_erased) = (None, false);
+        let (mut migration_id, mut restore_before_ms) = (None, None);
         let mode = loop {
             let keyword = take_arguments(&mut rest, 1)?.get(0);
             let is_keyword = |name: &str| keyword.eq_ignore_ascii_case(name.as_bytes());
@@ -176,7 +177,7 @@ impl<'a> ImportRow<'a> {
             } else if is_keyword("ignoreflush") {
                 ignores_flushall = true;
             } else if is_keyword("restoreerased") {
-                restores_erased = true;
+                restore_before_ms = Some(take_unsigned(&mut rest)?);
             } else if is_keyword("mirror") {
                 is_mirror = true;
             } else if is_keyword("sourceid") && is_mirror {
@@ -237,7 +238,7 @@ impl<'a> ImportRow<'a> {
             job_id,
             accepts_lost_deletes,
             ignores_flushall,
-            restores_erased,
+            restore_before_ms,
             mirror_id: is_mirror.then_some(source_id),
             migration_id,
             trusts_source,

@@ -220,8 +220,12 @@ impl IngestBuilder {
                 continue;
             };
             let remainder = remove_fields(record, &fields).map_err(VerifyError::from)?;
-            self.summary.row_count += 1;
-            self.summary.deleted_field_count += fields.len() as u64;
+            if remainder.is_some() {
+                self.summary.row_count += 1;
+                self.summary.deleted_field_count += fields.len() as u64;
+            } else {
+                self.summary.deleted_row_count += 1;
+            }
             // A row without remaining fields still removes those that it lacks.
             let remainder = remainder.unwrap_or_else(|| Record::new_tombstone(record.get_key()));
             self.run.add_record(remainder.view()).await?;

@@ -148,7 +148,7 @@ impl Namespace {
             last_batch_before_cutoff: self.ledger.find_last_batch_before(cutoff_ms),
             accepts_lost_deletes: source.accepts_lost_deletes,
             lifetime_ms: Some(self.get_ingest_lifetime_ms()),
-            restores_erased: source.restores_erased,
+            restores_erased: source.restore_before_ms.is_some(),
         };
         Ok(self.publish_change(Change::BeginIngest { ingest, cleared_through_batch }).await?)
     }

@@ -214,15 +214,18 @@ impl Ledger {
         source: Source,
         cutoff_ms: u64,
     ) -> bool {
+        let first_erase_ms = source
+            .restore_before_ms
+            .map_or(0, |time_ms| time_ms.saturating_sub(self.get_max_skew_ms()));
         LedgerEntry::from_record(record).map_or(true, |entry| {
-            entry.filter(|entry| entry.receipt_ms.is_none() || !source.restores_erased).is_some_and(
-                |entry| {
+            entry
+                .filter(|entry| entry.receipt_ms.is_none_or(|time_ms| time_ms >= first_erase_ms))
+                .is_some_and(|entry| {
                     let timeline = self.timeline.lock();
                     source.lacks_batch(entry.batch)
                         || (timeline.is_deleted_since(entry, cutoff_ms)
                             && !(1..=timeline.find_included_batch(source)).contains(&entry.batch))
-                },
-            )
+                })
         })
     }
 

@@ -26,8 +26,9 @@ pub struct Source {
     pub accepts_lost_deletes: bool,
     /// Undoes a mistaken FLUSHALL. All other deletions still apply.
     pub ignores_flushall: bool,
-    /// Undoes every ERASE. All other deletions still apply.
-    pub restores_erased: bool,
+    /// Undoes each ERASE that certainly precedes this time. An ingest uses its barrier instead of the
+    /// time. All other deletions still apply.
+    pub restore_before_ms: Option<u64>,
     /// Identifies a live source, whose rows are newer than the deletions that were copied from it.
     pub mirror_id: Option<u64>,
     /// The [`OpenMigration::run_id`] that must be open.

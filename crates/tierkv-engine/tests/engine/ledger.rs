@@ -286,7 +286,7 @@ async fn receipt_stays_complete_once_the_delete_of_a_later_value_has_passed_the_
 async fn receipt_is_pending_until_a_later_value_that_a_bulk_import_removed_is_gone() {
     check_receipt_of_rewritten_key(async |node| {
         let time_ms = node.namespace.get_time_ms();
-        let source = Source { time_ms, restores_erased: true, ..Source::default() };
+        let source = Source { time_ms, restore_before_ms: Some(time_ms), ..Source::default() };
         let tombstone = Record::new_tombstone(node.hash_key("key"));
         let (request, _) = build_run(node, tombstone, source).await.unwrap();
         node.namespace.commit_ingest(request, Duration::from_secs(60)).await.unwrap();
@@ -298,7 +298,7 @@ async fn receipt_is_pending_until_a_later_value_that_a_bulk_import_removed_is_go
 async fn receipt_is_pending_until_a_later_expired_value_of_a_bulk_import_is_gone() {
     check_receipt_of_rewritten_key(async |node| {
         let time_ms = node.namespace.get_time_ms();
-        let source = Source { time_ms, restores_erased: true, ..Source::default() };
+        let source = Source { time_ms, restore_before_ms: Some(time_ms), ..Source::default() };
         let expiry = Expiry { key_ms: Some(source.time_ms + 5000), ..Expiry::NEVER };
         let row = Record::new(node.hash_key("key"), RecordKind::String, expiry, b"MARKER");
         let (request, _) = build_run(node, row, source).await.unwrap();

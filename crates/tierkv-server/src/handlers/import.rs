@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use tierkv_commands::{
-    Arguments, CommandError, ImportOutcome, ImportRow, Keyspace, MirroredDeletes, ReplyWriter,
+    Arguments, CommandError, CommandId, ImportOutcome, ImportRow, Keyspace, MirroredDeletes,
+    ReplyWriter,
 };
 use tierkv_engine::{Namespace, RowFilter, Source, WriteRequest};
 use tierkv_format::collection::CollectionView;
@@ -12,6 +13,7 @@ use tierkv_format::ledger::MIRROR_IDS;
 use tierkv_format::{Expiry, KeyHasher, RecordKind, RecordRef};
 
 use super::write::TransactionKeyspace;
+use crate::connection::Request;
 
 /// A copy can expire this much later than its source, so a removal within this time is an expiry.
 const MIRRORED_EXPIRY_TOLERANCE_MS: u64 = 1000;
@@ -23,7 +25,7 @@ fn get_source(row: &ImportRow<'_>) -> Source {
         time_ms: row.source_ms,
         accepts_lost_deletes: row.accepts_lost_deletes,
         ignores_flushall: row.ignores_flushall,
-        restores_erased: row.restores_erased,
+        restore_before_ms: row.restore_before_ms,
         mirror_id: row.mirror_id,
         migration_id: row.migration_id,
         // A removal restores nothing.
@@ -31,6 +33,13 @@ fn get_source(row: &ImportRow<'_>) -> Source {
         last_batch: row.source_batch,
         branch_id: row.branch_id,
     }
+}
+
+/// Returns whether `request` is an IMPORT that may undo an ERASE.
+#[inline]
+pub(super) fn restores_erased(request: &Request<'_>) -> bool {
+    request.command.id == CommandId::Import
+        && ImportRow::parse(request.arguments).is_ok_and(|row| row.restore_before_ms.is_some())
 }
 
 /// Makes `request` load the ledger entries for [`run_import`], which reports malformed `arguments`.
@@ -73,7 +82,10 @@ fn import_row(
             .job_id
             .is_some_and(|job_id| keyspace.transaction.may_have_expired_during_import(key, job_id));
     // The write since the start of the import may be the ERASE.
-    let source = Source { restores_erased: row.restores_erased && !is_written, ..get_source(&row) };
+    let source = Source {
+        restore_before_ms: row.restore_before_ms.filter(|_| !is_written),
+        ..get_source(&row)
+    };
     let filter = keyspace.transaction.filter_row(key, source, row.list_fields());
     match (filter, row.mirror_id) {
         (RowFilter::Keep { dropped_indexes }, _)

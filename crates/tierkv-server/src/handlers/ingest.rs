@@ -51,7 +51,7 @@ fn parse_step(arguments: Arguments<'_>) -> Option<(NamespaceId, Step)> {
                 match &*get_keyword(arguments, index) {
                     "acceptlost" => source.accepts_lost_deletes = true,
                     "ignoreflush" => source.ignores_flushall = true,
-                    "restoreerased" => source.restores_erased = true,
+                    "restoreerased" => source.restore_before_ms = Some(u64::MAX),
                     _ => return None,
                 }
             }
@@ -150,6 +150,9 @@ impl Session {
     pub(super) fn start_ingest_step(&mut self, request: &Request<'_>) -> HandlerResult {
         self.require_role(UserRole::Write, "tierkv|ingest")?;
         let (id, step) = parse_step(request.arguments).ok_or(SYNTAX_ERROR)?;
+        if matches!(step, Step::Begin { source, .. } if source.restore_before_ms.is_some()) {
+            self.require_role(UserRole::Admin, "tierkv|ingest")?;
+        }
         let slot_map = self.worker.server.slot_map;
         if id >= slot_map.get_namespace_count() {
             return Err(Refusal::Fixed("ERR the namespace does not exist"));

@@ -222,6 +222,7 @@ impl Session {
             }
             Role::Anonymous | Role::Connection | Role::Read => UserRole::Read,
             Role::Write if request.command.is_unblock() => UserRole::Admin,
+            Role::Write if import::restores_erased(request) => UserRole::Admin,
             Role::Write => UserRole::Write,
             Role::Admin => UserRole::Admin,
         };

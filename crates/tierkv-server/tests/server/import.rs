@@ -487,9 +487,10 @@ async fn only_restoreerased_writes_an_erased_key_and_it_undoes_no_other_deletion
         client.check_pipeline(&[(&import, ":-1"), ("EXISTS erased", ":0")]).await;
     }
     let steps = [
-        ("IMPORT deleted 0 RESTOREERASED JOB 7 MERGE a 1", ":-1"),
-        ("IMPORT during 0 RESTOREERASED JOB 7 MERGE a 1", ":-1"),
-        ("IMPORT erased 0 RESTOREERASED JOB 7 MERGE a 1", ":0"),
+        ("IMPORT deleted 0 RESTOREERASED 9000000000000 JOB 7 MERGE a 1", ":-1"),
+        ("IMPORT during 0 RESTOREERASED 9000000000000 JOB 7 MERGE a 1", ":-1"),
+        ("IMPORT erased 0 RESTOREERASED 1000 MERGE a 1", ":-1"),
+        ("IMPORT erased 0 RESTOREERASED 9000000000000 JOB 7 MERGE a 1", ":0"),
         ("HSET erased b 2", ":1"),
         ("HLEN erased", ":2"),
     ];

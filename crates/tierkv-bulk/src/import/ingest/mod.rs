@@ -70,7 +70,7 @@ pub fn ingest_files(
         time_ms: runtime.block_on(sources.read_source_time_ms(options))?,
         accepts_lost_deletes: options.accept_lost_deletes,
         ignores_flushall: options.undo_flushall,
-        restores_erased: options.restore_erased,
+        restore_before_ms: options.restore_erased.then_some(target.unix_ms),
         ..Source::default()
     };
     let mut state = ImportState::open(options, &target, Some((bulk.get_shard(), source.time_ms)))?;
@@ -148,7 +148,7 @@ pub fn ingest_files(
         let read_records = |sink: &mut RecordSink| {
             let progress =
                 Progress::new("Sorting", files.iter().map(|file| file.content_length).sum());
-            read_chunks(options, &files, import_id, Some(encoder), |mut chunk| {
+            read_chunks(options, &files, import_id, None, Some(encoder), |mut chunk| {
                 summary.add_counts(chunk.encoded_rows.summary);
                 count_bad_rows(
                     &mut chunk.bad_rows,

@@ -14,9 +14,9 @@ mod target_scan;
 mod topology;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::mpsc::{Receiver, SyncSender, TryRecvError, sync_channel};
+use std::sync::{Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -62,7 +62,7 @@ pub struct MigrationOptions {
     /// and written again
     #[arg(long, requires = "resume")]
     trust_source: bool,
-    /// Copy the keys that ERASE has removed in the cluster, which undoes their erasure
+    /// Copy the keys that ERASE removed in the cluster before this run, which undoes their erasure
     #[arg(long)]
     restore_erased: bool,
     /// Keys and fields that were deleted in the cluster since this time are not copied
@@ -81,6 +81,9 @@ pub struct Migration<'a> {
     /// The outcomes of all imported rows.
     summary: Mutex<ImportSummary>,
     run_id: u64,
+    start_time: Instant,
+    /// `start_time` by the first reading of the cluster's clock, from which later ones may drift.
+    start_ms: OnceLock<u64>,
     /// This run may have missed a delete.
     needs_floor: AtomicBool,
 }
@@ -92,6 +95,7 @@ impl<'a> Migration<'a> {
         source: (&str, &'a Connect<'a>),
         target: (&str, &'a Connect<'a>),
     ) -> Result<Self> {
+        let start_time = Instant::now();
         let mut source = Server::discover(source.0, source.1).context("cannot use the source")?;
         let topology = Topology::fetch(&source).context("cannot use the source")?;
         let (address, target) = (target.0, Server::discover(target.0, target.1)?);
@@ -104,6 +108,8 @@ impl<'a> Migration<'a> {
             source,
             later_nodes: Mutex::default(),
             summary: Mutex::default(),
+            start_time,
+            start_ms: OnceLock::new(),
             run_id: ImportId::new(0).get_tracked_job_id(),
             // Any row can hide a delete since the earlier run.
             needs_floor: options.resume.into(),
@@ -381,9 +387,12 @@ impl<'a> Migration<'a> {
         }
         let clock = server::run_with_retries(|| sender.fetch_clock())?;
         let (chunk_sender, chunks) = sync_channel(0);
-        let keywords = Vec::from_iter(self.options.restore_erased.then_some(&b"RESTOREERASED"[..]));
         let mut builder =
-            ChunkBuilder::new(ImportId::new(clock.get_unix_ms()), keywords, None, chunk_sender);
+            ChunkBuilder::new(ImportId::new(clock.get_unix_ms()), Vec::new(), None, chunk_sender);
+        let start_ms = clock.get_unix_ms() - self.start_time.elapsed().as_millis() as u64;
+        builder.restore_erased_keys(
+            self.options.restore_erased.then(|| *self.start_ms.get_or_init(|| start_ms)),
+        );
         builder.start_file(0, 0, self.options.source_time_ms.unwrap_or(0));
         let mirror = Mirror {
             source_id: self.topology.get_mirror_id(node),

@@ -127,13 +127,24 @@ fn import_drops_removed_members_but_not_trimmed_ones() {
         fixture.run_commands(&["SREM {a}set a", "RPOP {a}list", "LTRIM {a}trimmed 0 0"]);
         fixture.run_commands(&["ERASE erased", "SPOP emptied"]);
         let output = fixture.run_import(&fixture.list_import_variants("export")[variant_index]);
-        assert_eq!(output, format_summary(5, 1, 6));
+        assert_eq!(output, format_summary(4, 2, 5));
         fixture.assert_members("{a}zset", "a=-inf c=1e300");
         fixture.assert_members("{a}set", "b c");
         fixture.assert_members("{a}list", "b c");
         fixture.assert_members("{a}trimmed", "a b c");
         assert_eq!(fixture.run_command("EXISTS erased emptied"), Value::Int(0));
         fixture.assert_ttls();
+    }
+}
+
+#[test]
+fn import_whose_rows_lose_all_fields_and_members_fails() {
+    let fixture = Fixture::start();
+    fixture.run_commands(&["HSET hash a 1", "RPUSH list a a"]);
+    fixture.run_export();
+    fixture.run_commands(&["HDEL hash a", "LPOP list"]);
+    for arguments in fixture.list_import_variants("export") {
+        fixture.assert_import_fails(&arguments, "2 of 2 rows were dropped");
     }
 }
 

@@ -148,7 +148,7 @@ fn row_whose_fields_are_all_deleted_still_replaces_its_key() {
     for run_import in [Fixture::run_import, Fixture::run_bulk_import] {
         fixture.run_command("HSET card phone 1");
         fixture.run_command("HDEL card email");
-        run_import(&fixture, "rows.csv --replace");
+        run_import(&fixture, "rows.csv --replace --max-dropped-percent 100");
         fixture.assert_hash("card", "");
     }
 }

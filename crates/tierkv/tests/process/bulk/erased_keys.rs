@@ -1,12 +1,14 @@
 //! No import restores an erased key without `--restore-erased`, whatever its source time.
 
+use std::io::Write;
+use std::process::Stdio;
 use std::time::{Duration, SystemTime};
 
 use tierkv_testkit::valkey::Valkey;
 
 use super::deletes::format_source_time;
 use super::migration_deletes::{finish_migration, run_commands};
-use super::{Fixture, format_summary};
+use super::{Fixture, create_import, format_summary};
 
 /// Removes the keys `erased` and `deleted`, and returns a source time that the DEL does not apply to.
 fn remove_keys(fixture: &Fixture) -> String {
@@ -76,4 +78,29 @@ fn migration_restores_an_erased_key_only_on_request() {
     flags.extend(["--resume", "--restore-erased"]);
     finish_migration(&fixture, fixture.start_migration(&source, &flags), || {});
     fixture.assert_hash("erased", "a=1");
+
+    let migration = fixture.start_migration(&source, &flags);
+    fixture.run_command("ERASE erased");
+    run_commands(&source, &["EXPIRE erased 1000"]);
+    fixture.assert_cutover_fails(migration, "Only in the source: 1");
+    fixture.assert_hash("erased", "");
+}
+
+#[test]
+fn import_that_replaces_concurrent_writes_undoes_no_concurrent_erase() {
+    let fixture = Fixture::start();
+    remove_keys(&fixture);
+    let (directory, arguments) =
+        (fixture.directory.path(), "- --format csv --restore-erased --replace-concurrent-writes");
+    let mut import = create_import(&fixture.cluster, directory, arguments)
+        .stdin(Stdio::piped())
+        .spawn()
+        .unwrap();
+    // The rows exceed the pipe's buffer, so the import has started once they are written.
+    let rows = format!("key,a\nerased,1\nduring,1\nlong,{}\n", "v".repeat(1 << 20));
+    import.stdin.as_ref().unwrap().write_all(rows.as_bytes()).unwrap();
+    fixture.run_command("ERASE during");
+    assert!(import.wait().unwrap().success());
+    fixture.assert_hash("erased", "a=1");
+    fixture.assert_hash("during", "");
 }

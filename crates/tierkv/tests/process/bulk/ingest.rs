@@ -90,7 +90,7 @@ fn rows_equal_those_of_the_socket_import() {
                 .map(|arguments| run_import(&fixture, arguments));
         assert_eq!(
             summaries,
-            [format_summary(2, 0, 1), format_summary(5, 2, 3), format_summary(7, 0, 0)]
+            [format_summary(2, 0, 1), format_summary(4, 3, 1), format_summary(7, 0, 0)]
         );
         fixture.write_file("repeated.csv", "key,a\nrepeated,1\nrepeated,2\n");
         run_import(&fixture, "repeated.csv --replace --ttl 1h");
