@@ -4,6 +4,7 @@
 //! needs no right to replicate. The causes come from keyspace notifications.
 
 use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use redis::{Connection, ConnectionLike, Value, from_redis_value};
@@ -11,6 +12,7 @@ use tierkv_commands::MirroredDeletes;
 
 use super::reusable_connection::ReusableConnection;
 use super::server::{Content, Keys, Row, RowReader};
+use crate::members::count_members;
 
 const INVALIDATION_CHANNEL: &str = "__redis__:invalidate";
 const EVENT_NAMES: [&str; 7] =
@@ -24,6 +26,9 @@ const EVENT_SETTING: &str = "notify-keyspace-events";
 const EVENT_FLAGS: &str = "Eghxe";
 /// These also enable the events of collections, without which a trim counts as a delete.
 const ALL_EVENT_FLAGS: &str = "Eghxelsz";
+/// A read blocks the source, so a large collection is not read again for this long per member.
+const READ_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(100);
+const MAX_UNTHROTTLED_MEMBER_COUNT: usize = 1000;
 const LOST: &str = "the connection that reports changes was lost; if the source is healthy, \
     raise its client-output-buffer-limit for pubsub";
 
@@ -69,6 +74,8 @@ pub struct ChangeFeed<'a> {
     /// The changes that precede the next read of their keys.
     taken_changes: BTreeMap<Vec<u8>, Events>,
     later_changes: BTreeMap<Vec<u8>, Events>,
+    /// The large collections that were read recently.
+    next_read_times: BTreeMap<Vec<u8>, Instant>,
     /// No further round follows, so no key is deferred.
     pub is_last_round: bool,
     /// The key of the last message, if that was `hexpired`.
@@ -142,6 +149,7 @@ impl<'a> ChangeFeed<'a> {
             prefix: prefix.into(),
             taken_changes: BTreeMap::new(),
             later_changes: BTreeMap::new(),
+            next_read_times: BTreeMap::new(),
             is_last_round: false,
             field_expiry_key: None,
             setting: None,
@@ -197,10 +205,18 @@ impl<'a> ChangeFeed<'a> {
 
     /// Returns the key of every change that the source acknowledged before this call, unless an
     /// earlier call has returned it since. The source bounds their number: it closes a connection
-    /// that falls behind.
+    /// that falls behind. Before the last round, it defers the members of a large collection that was
+    /// read recently.
     pub fn take_changed_keys(&mut self) -> Result<Keys> {
         self.receive_changes()?;
         self.taken_changes = std::mem::take(&mut self.later_changes);
+        let now = Instant::now();
+        self.next_read_times.retain(|_, time| *time > now && !self.is_last_round);
+        for key in self.next_read_times.keys() {
+            if self.taken_changes.get(key).is_some_and(|events| !events.is_deleted) {
+                self.later_changes.extend(self.taken_changes.remove_entry(key));
+            }
+        }
         Ok(self.taken_changes.keys().cloned().collect())
     }
 
@@ -221,6 +237,13 @@ impl<'a> ChangeFeed<'a> {
         }
         let mut rows = Vec::with_capacity(keys.len());
         reader.read_rows(keys, |key, row| {
+            if let Content::Collection(kind, value) = &row.content
+                && let member_count = count_members(*kind, value)
+                && member_count > MAX_UNTHROTTLED_MEMBER_COUNT
+            {
+                let interval = READ_INTERVAL_PER_MEMBER * member_count as u32;
+                self.next_read_times.insert(key.to_vec(), row.reply_time + interval);
+            }
             rows.push((key.to_vec(), row));
             Ok(())
         })?;

@@ -307,3 +307,54 @@ fn migration_records_removed_members_and_trimmed_ones_only_without_their_events(
         fixture.assert_members("{a}trimmed", expected_trimmed);
     }
 }
+
+#[test]
+#[ignore = "needs valkey-server on PATH"]
+fn migration_defers_changes_of_a_large_collection_but_not_its_delete() {
+    let (source, fixture) = (Valkey::start(&[]), Fixture::start());
+    // Each list is deferred for 100 s.
+    for key in ["changed", "deleted"] {
+        redis::cmd("RPUSH")
+            .arg((key, vec!["a"; 1_000_000]))
+            .exec(&mut connect_to_source(&source))
+            .unwrap();
+    }
+    let migration = fixture.start_migration(&source, &[]);
+    run_commands(&source, &["RPUSH changed b", "DEL deleted"]);
+    // The second marker belongs to a later round than those changes.
+    for marker in ["first", "second"] {
+        source.execute(&format!("SET {marker} 1"));
+        wait_until(marker, || fixture.run_command(&format!("EXISTS {marker}")) == Value::Int(1));
+    }
+    assert_eq!(fixture.run_command("EXISTS deleted"), Value::Int(0));
+    assert_eq!(fixture.run_command("LLEN changed"), Value::Int(1_000_000));
+    finish_migration(&fixture, migration, || {});
+    assert_eq!(fixture.run_command("LLEN changed"), Value::Int(1_000_001));
+}
+
+#[test]
+#[ignore = "needs valkey-server on PATH"]
+fn migrated_hyperloglog_keeps_counting_like_its_source() {
+    let (source, fixture) = (Valkey::start(&[]), Fixture::start());
+    let add_elements = |connection: &mut Connection, key: u32, elements: std::ops::Range<u32>| {
+        let mut pipeline = redis::pipe();
+        pipeline.pfadd(key, Vec::from_iter(elements)).pfcount(key);
+        pipeline.query::<(u32, u32)>(connection).unwrap()
+    };
+    // The first stays sparse, the second becomes dense after the migration, and the third is dense.
+    let counts = [20, 1000, 50_000];
+    for count in counts {
+        add_elements(&mut connect_to_source(&source), count, 0..count);
+    }
+    finish_migration(&fixture, fixture.start_migration(&source, &[]), || {});
+    for count in counts {
+        for (elements, expected_reply) in [(0..count, 0), (count / 2..3 * count, 1)] {
+            let (_, expected_count) =
+                add_elements(&mut connect_to_source(&source), count, elements.clone());
+            assert_eq!(
+                add_elements(&mut connect(&fixture.cluster), count, elements),
+                (expected_reply, expected_count)
+            );
+        }
+    }
+}
