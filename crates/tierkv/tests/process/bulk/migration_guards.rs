@@ -107,7 +107,7 @@ fn promoted_replica_stops_the_migration() {
 fn dropped_rows_are_reported_before_the_cutover() {
     let (source, fixture) = (Valkey::start(&[]), Fixture::start());
     source.execute("MSET {a}deleted 1 {a}kept 2");
-    source.execute("RPUSH list 1");
+    source.execute("XADD stream * a 1");
     fixture.run_command("DEL {a}deleted");
     let expected = "except 1 rows and 0 fields that were deleted in the cluster (see --source-time), and 1 rows";
     fixture.assert_cutover_fails(fixture.start_migration(&source, &[]), expected);
