@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tierkv_commands::{
     Arguments, CommandError, CommandId, ImportOutcome, ImportRow, Keyspace, MirroredDeletes,
-    ReplyWriter,
+    ReplyWriter, resolve_command,
 };
 use tierkv_engine::{Namespace, RowFilter, Source, WriteRequest};
 use tierkv_format::collection::CollectionView;
@@ -35,11 +35,21 @@ fn get_source(row: &ImportRow<'_>) -> Source {
     }
 }
 
-/// Returns whether `request` is an IMPORT that may undo an ERASE.
+/// Returns whether `request` is `TIERKV UNBLOCK` or has `RESTOREERASED`. That includes the command
+/// of ONCE, because the owner of a forwarded request does not know the user's role.
 #[inline]
-pub(super) fn restores_erased(request: &Request<'_>) -> bool {
-    request.command.id == CommandId::Import
-        && ImportRow::parse(request.arguments).is_ok_and(|row| row.restore_before_ms.is_some())
+pub(super) fn may_undo_erase(request: &Request<'_>) -> bool {
+    let (command, arguments) = match request.command.id {
+        CommandId::Once if request.arguments.len() > 3 => {
+            let arguments = request.arguments.skip(3);
+            let Ok(command) = resolve_command(arguments) else { return false };
+            (command, arguments)
+        }
+        _ => (request.command, request.arguments),
+    };
+    command.is_unblock()
+        || (command.id == CommandId::Import
+            && ImportRow::parse(arguments).is_ok_and(|row| row.restore_before_ms.is_some()))
 }
 
 /// Makes `request` load the ledger entries for [`run_import`], which reports malformed `arguments`.

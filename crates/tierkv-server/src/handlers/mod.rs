@@ -221,8 +221,7 @@ impl Session {
                 return Ok(());
             }
             Role::Anonymous | Role::Connection | Role::Read => UserRole::Read,
-            Role::Write if request.command.is_unblock() => UserRole::Admin,
-            Role::Write if import::restores_erased(request) => UserRole::Admin,
+            Role::Write if import::may_undo_erase(request) => UserRole::Admin,
             Role::Write => UserRole::Write,
             Role::Admin => UserRole::Admin,
         };

@@ -144,16 +144,18 @@ async fn drop_erased_writes_applies_to_its_user_through_every_node() {
             ("EXISTS k", ":0"),
             ("DEL {k}a", ":1"),
             ("TIERKV UNBLOCK k", "-NOPERM"),
+            ("ONCE k other TIERKV UNBLOCK k", "-NOPERM"),
             ("IMPORT k 0 RESTOREERASED 9000000000000 STRING v", "-NOPERM"),
             ("ONCE k other IMPORT k 0 RESTOREERASED 9000000000000 STRING v", "-NOPERM"),
             ("MULTI", "+OK"),
             ("IMPORT k 0 RESTOREERASED 9000000000000 STRING v", "-NOPERM"),
             ("DISCARD", "+OK"),
-            ("TIERKV INGEST BEGIN 0 1 0 RESTOREERASED", "-NOPERM"),
             ("AUTH service p", "+OK"),
             ("SET k 1", "-ERASED"),
         ];
         client.check_pipeline(&steps).await;
+        let steps = [("AUTH job p", "+OK"), ("TIERKV INGEST BEGIN 0 1 0 RESTOREERASED", "-NOPERM")];
+        node.connect().check_pipeline(&steps).await;
     }
     let counts = nodes.iter().map(|node| node.engine.get_statistics().dropped_erased_writes_total);
     assert_eq!(counts.sum::<u64>(), 5);
