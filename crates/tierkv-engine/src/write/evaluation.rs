@@ -201,7 +201,7 @@ impl Writer {
         if !transaction.has_writes() {
             // It may follow a multi-key request on a key that the request used and left unchanged. That
             // order reaches an expiry only through this key's own, or through another key.
-            if has_expiring_input || transaction.list_data_positions().nth(1).is_some() {
+            if has_expiring_input || transaction.may_have_several_keys() {
                 input_batch =
                     input_batch.max(state.expiry_dependencies.find_multi_key_batch(request.slot));
             }
@@ -262,7 +262,7 @@ impl Writer {
         transaction: &Transaction,
         batch: u64,
     ) {
-        if transaction.list_data_positions().nth(1).is_some() {
+        if transaction.may_have_several_keys() {
             dependencies.add_multi_key_request(transaction.list_data_positions(), batch);
         }
         let Some(expiry_ms) = transaction.time.get_used_expiry_ms() else { return };

@@ -125,6 +125,8 @@ pub struct Transaction<'a> {
     /// One for each key, in the order of first use.
     versions: SmallVec<[Version; 2]>,
     index: HashTable<usize>,
+    /// The keys of refused and discarded writes. A pipeline orders the request by these too.
+    discarded_positions: Vec<Position>,
     /// The encoded changes of all versions.
     changes: Vec<u8>,
     /// The memory that the written versions need in the write queue.
@@ -158,6 +160,7 @@ impl<'a> Transaction<'a> {
             features: FeatureSet::EMPTY,
             versions: SmallVec::new(),
             index: HashTable::new(),
+            discarded_positions: Vec::new(),
             changes: Vec::new(),
             memory_bytes: 0,
             write_count: 0,
@@ -278,7 +281,8 @@ impl<'a> Transaction<'a> {
     }
 
     pub(super) fn discard_changes(&mut self) {
-        self.versions.clear();
+        self.discarded_positions
+            .extend(self.versions.drain(..).map(|version| version.get_key().position));
         self.index.clear();
         self.changes.clear();
         (self.memory_bytes, self.limit_error, self.recorded_reply) = (0, None, None);
@@ -288,7 +292,17 @@ impl<'a> Transaction<'a> {
     /// Returns the positions of the data keys that the transaction reads or writes.
     pub(super) fn list_data_positions(&self) -> impl Iterator<Item = Position> {
         let positions = self.versions.iter().map(|version| version.get_key().position);
-        positions.filter(|position| !is_request(*position))
+        positions
+            .chain(self.discarded_positions.iter().copied())
+            .filter(|position| !is_request(*position))
+    }
+
+    /// A refused request counts too, because its remaining commands have not named their keys.
+    #[inline]
+    pub(super) fn may_have_several_keys(&self) -> bool {
+        let is_refused = !self.discarded_positions.is_empty();
+        self.list_data_positions().nth(if is_refused { 0 } else { 1 }).is_some()
+            && !(is_refused && is_bug_planted("refused_request_has_one_key"))
     }
 
     /// Returns the position and the earliest expiry time of each written data key.
@@ -453,7 +467,11 @@ impl<'a> Transaction<'a> {
             self.misuse.set(Some("a command wrote outside its slot or beyond a size limit"));
             return false;
         }
-        self.has_memory_for_write() && (!stores_row || self.admit_row(key))
+        let is_admitted = self.has_memory_for_write() && (!stores_row || self.admit_row(key));
+        if !is_admitted {
+            self.discarded_positions.push(key.position);
+        }
+        is_admitted
     }
 
     #[inline(always)]

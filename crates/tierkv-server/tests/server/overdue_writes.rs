@@ -96,3 +96,17 @@ async fn pipelined_read_includes_the_writes_that_an_earlier_one_waited_for() {
         check_read("PERSIST @lease; SET @b new", "MGET @lease @b; GET @b", expected, true).await;
     }
 }
+
+/// The pipeline orders `ERASE` before `INCR`, and that precedes the expiry of `lease`.
+#[tokio::test(start_paused = true)]
+async fn transaction_that_gets_erased_orders_its_keys_before_an_expiry() {
+    for refused in
+        ["MULTI; INCR @lease; APPEND @a new; EXEC", "MULTI; SET @a new; SET @lease 5; EXEC"]
+    {
+        let writes = format!("ERASE @a; {refused}; INCR @lease");
+        for bug in [None, Some("refused_request_has_one_key")] {
+            plant_bug(bug);
+            check_read(&writes, "GET @lease", "$null", bug.is_none()).await;
+        }
+    }
+}
