@@ -54,6 +54,8 @@ pub enum Action {
     },
     /// Replaces the other key by this sorted set or set.
     Store,
+    /// Replaces the other key by this one, with its TTL. The two may then share pages.
+    Copy,
     /// `expiry_ms` is a time of the history's clock. `None` removes the TTL.
     SetExpiry {
         expiry_ms: Option<u64>,
@@ -112,6 +114,7 @@ impl Action {
             (1..3, _) => Self::draw_fill(keys, draw),
             (3, _) => Self::SetExpiry { expiry_ms: None },
             (4, SortedSet | Set) => Self::Store,
+            (27, _) => Self::Copy,
             (5..11, List) => Self::Remove { first: member, count: 1 },
             (5..11, _) => Self::Remove { first: member, count },
             (11..16, SortedSet | Hash) => Self::Increment { member },
@@ -182,6 +185,7 @@ impl Command {
             (Pop, _) => format!("LPOP {key}"),
             (Move { member }, Set) => format!("SMOVE {key} {other_key} {}", text(member)),
             (Move { .. }, _) => format!("LMOVE {key} {other_key} LEFT RIGHT"),
+            (Copy, _) => format!("COPY {key} {other_key} REPLACE"),
             (Store, Set) => format!("SUNIONSTORE {other_key} {key}"),
             (Store, _) => format!("ZUNIONSTORE {other_key} 1 {key}"),
             (SetExpiry { expiry_ms: Some(time_ms) }, _) => {

@@ -120,7 +120,11 @@ impl State {
                 this.remove_entries(|_, [score, _]| (min..=max).contains(&score))
             }
             Action::Pop if length == 0 && kind == Kind::SortedSet => return Some(Vec::new()),
-            Action::Pop | Action::Move { .. } | Action::SetExpiry { .. } if length == 0 => 0,
+            Action::Pop | Action::Copy | Action::Move { .. } | Action::SetExpiry { .. }
+                if length == 0 =>
+            {
+                0
+            }
             Action::Pop => {
                 return Some(list_numbers(
                     kind,
@@ -136,6 +140,10 @@ impl State {
                 let moved_count = this.remove_members(member, 1);
                 other.insert_members(kind, member, moved_count, 0);
                 moved_count
+            }
+            Action::Copy => {
+                *other = Collection { is_blocked: other.is_blocked, ..this.clone() };
+                1
             }
             Action::Store => {
                 (other.entries, other.expiry_ms) = (this.entries.clone(), None);
