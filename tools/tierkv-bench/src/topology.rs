@@ -55,7 +55,7 @@ impl Topology {
         }
     }
 
-    fn from_endpoints(nodes: Vec<SocketAddr>) -> Self {
+    pub(crate) fn from_endpoints(nodes: Vec<SocketAddr>) -> Self {
         let owners = (0..nodes.len() as u16).cycle().take(SLOT_COUNT).collect();
         Self { nodes, owners, has_endpoints: true }
     }

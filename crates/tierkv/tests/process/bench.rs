@@ -45,6 +45,29 @@ fn compare_runs_an_edited_workload_and_removes_its_files() {
 }
 
 #[test]
+fn compare_runs_a_velocity_workload_on_both_ports() {
+    let (directory, workload_file) =
+        (tempfile::tempdir().unwrap(), tempfile::NamedTempFile::new().unwrap());
+    let arguments = "compare --velocity mixed --seeds 1 --print-workloads";
+    let mut workloads = run_to_json(&mut create_bench_command(arguments, directory.path()));
+    for table in workloads[0]["tables"].as_array_mut().unwrap() {
+        (table["row_count"], table["hot_row_count"]) = (256.into(), 256.into());
+    }
+    std::fs::write(&workload_file, workloads.to_string()).unwrap();
+    for uses_endpoints in [false, true] {
+        let arguments = "compare --system tierkv --nodes 2 --rate 5000 --duration 1s --json";
+        let mut command = create_bench_command(arguments, directory.path());
+        command.args(uses_endpoints.then_some("--endpoint"));
+        let report = run_to_json(command.arg("--workloads").arg(workload_file.path()));
+        let trial = &report["runs"][0]["trials"][0];
+        assert_eq!(report["runs"][0]["wrong_answers"], 0);
+        assert!(trial["run"]["writes"].as_u64() > Some(0), "{trial}");
+        let mut names = trial["counters"].as_object().unwrap().keys();
+        assert_eq!(names.any(|name| name.contains("forwarded")), uses_endpoints, "{trial}");
+    }
+}
+
+#[test]
 fn tiers_counts_store_reads_of_rows_that_do_not_fit_the_caches() {
     let directory = tempfile::tempdir().unwrap();
     let arguments = "tiers --nodes 1 --ssd-size 12MiB --value-size 8192 --all-rows --skew 0 --fetch-width 5 \

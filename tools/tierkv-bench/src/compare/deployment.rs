@@ -20,7 +20,7 @@ use crate::earlier_writes::fetch_status;
 use crate::resources::{StoreTotals, fetch_cpu_seconds, read_cpu_time};
 use crate::topology::{SLOT_COUNT, Topology};
 use tierkv_testkit::launcher::{Launcher, create_stand_in_command};
-use tierkv_testkit::ports::PortAllocator;
+use tierkv_testkit::ports::{PortAllocator, get_proxy_address};
 use tierkv_testkit::process::{Process, pin_command};
 use tierkv_testkit::wait_until;
 
@@ -52,6 +52,7 @@ pub struct Deployment {
     pub credentials: Credentials,
     pub cpus: CpuLayout,
     pub addresses: Vec<SocketAddr>,
+    pub uses_endpoints: bool,
     servers: Vec<Process>,
     create_server_command: Option<CommandFactory>,
     /// The stand-in, and its URL.
@@ -70,6 +71,7 @@ impl Deployment {
         system: &System,
         sizes: CacheSizes,
         machine: &MachineOptions,
+        has_collections: bool,
     ) -> anyhow::Result<Self> {
         let is_running = matches!(system.program, Program::Running(_));
         let directory = ScratchDirectory::create(&machine.disk_dir)?;
@@ -94,6 +96,7 @@ impl Deployment {
                 .then(|| PageCacheEviction::start(data_directory.clone(), cpus.store.clone())),
             cpus,
             addresses: Vec::new(),
+            uses_endpoints: false,
             servers: Vec::new(),
             create_server_command: None,
             store: None,
@@ -115,7 +118,7 @@ impl Deployment {
             }
             Program::Tierkv(binary) => {
                 let launcher = Launcher::new(binary, BUCKET, deployment.start_store(machine)?);
-                initialize_cluster(&launcher, system, machine)?;
+                initialize_cluster(&launcher, system, machine, has_collections)?;
                 let settings = Vec::from_iter(list_node_settings(sizes, machine));
                 deployment.start_servers(system, move |name, address, directory| {
                     launcher.create_node_command(name, address, directory, &settings)
@@ -253,7 +256,10 @@ impl Deployment {
     }
 
     pub fn fetch_topology(&self) -> anyhow::Result<Topology> {
-        if !matches!(self.program, Program::Peer(_)) {
+        if self.uses_endpoints && matches!(self.program, Program::Tierkv(_)) {
+            let endpoints = self.addresses.iter().copied().map(get_proxy_address);
+            return Ok(Topology::from_endpoints(endpoints.collect()));
+        } else if !matches!(self.program, Program::Peer(_)) {
             return Topology::fetch(self.addresses[0], &self.credentials, TIMEOUT);
         }
         let owners = (0..SLOT_COUNT).map(|slot| (slot * self.addresses.len() / SLOT_COUNT) as u16);
@@ -294,11 +300,13 @@ fn initialize_cluster(
     launcher: &Launcher,
     system: &System,
     machine: &MachineOptions,
+    has_collections: bool,
 ) -> anyhow::Result<()> {
     const USAGE_EXIT_CODE: i32 = 2;
     let run_init = |namespace_count: Option<u16>| {
         let mut command = launcher.create_command(&["init"]);
         command.envs(system.variables.iter().cloned());
+        command.args(has_collections.then_some("--unstable-features"));
         command.args(namespace_count.map(|count| format!("--namespaces={count}"))).output()
     };
     let mut output = run_init(machine.namespaces)?;

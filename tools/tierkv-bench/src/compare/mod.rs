@@ -32,7 +32,7 @@ use self::summary::Comparison;
 use self::system::System;
 pub use self::tiers::{TierArgs, run_tier_scenario};
 use self::trial::{Experiment, Trial};
-use crate::mixed::{OfferedLoad, Workload};
+use crate::mixed::{OfferedLoad, VelocityMix, Workload};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct CompareArgs {
@@ -48,6 +48,12 @@ pub struct CompareArgs {
     /// Read the workloads from this JSON file instead, in the format of --print-workloads
     #[arg(long, value_name = "FILE", conflicts_with = "seeds")]
     workloads: Option<PathBuf>,
+    /// Let the seeds select workloads of velocity features instead
+    #[arg(long, value_enum, value_name = "MIX", conflicts_with = "workloads")]
+    velocity: Option<VelocityMix>,
+    /// Send the load to the endpoints of the tierkv nodes that this command starts, instead of each key's owner
+    #[arg(long)]
+    endpoint: bool,
     /// Print the workloads as JSON, and exit
     #[arg(long)]
     print_workloads: bool,
@@ -95,7 +101,11 @@ struct Run {
 impl CompareArgs {
     fn load_workloads(&self) -> anyhow::Result<Vec<Workload>> {
         let Some(path) = &self.workloads else {
-            return Ok(self.seeds.0.iter().map(|&seed| Workload::draw(seed)).collect());
+            let draw_workload = |&seed| match self.velocity {
+                Some(mix) => mix.draw_workload(seed),
+                None => Workload::draw(seed),
+            };
+            return Ok(self.seeds.0.iter().map(draw_workload).collect());
         };
         let parse_file = || {
             let workloads: Vec<Workload> = serde_json::from_slice(&std::fs::read(path)?)?;
@@ -153,6 +163,7 @@ impl CompareArgs {
             self.caches.get_sizes(workload),
             &self.machine,
         )?;
+        experiment.deployment.uses_endpoints = self.endpoint;
         let mut run = Run { seed: workload.seed, system: system.label.clone(), ..Run::default() };
         let result = self.run_trials(&mut experiment, &mut run.trials).and_then(|result_index| {
             experiment.verify_rows()?;

@@ -254,7 +254,7 @@ impl Experiment {
         sizes: CacheSizes,
         machine: &MachineOptions,
     ) -> anyhow::Result<Self> {
-        let deployment = Deployment::start(system, sizes, machine)?;
+        let deployment = Deployment::start(system, sizes, machine, workload.has_collections())?;
         let (credentials, cpus) =
             (deployment.credentials.clone(), deployment.cpus.generator.clone());
         let session = Session::new(workload, deployment.fetch_topology()?, credentials, cpus)?;

@@ -5,6 +5,7 @@ use std::io;
 
 use slab::Slab;
 
+use super::collection::{check_absent_reply, get_offset};
 use super::dataset::Dataset;
 use super::history::Version;
 use super::sender::{Command, ReadPurpose, Request};
@@ -32,6 +33,10 @@ impl Mismatch {
         let (history, generation) = (dataset.get_history(id), version.get_generation());
         match (self.violation, command) {
             (Violation::Damaged | Violation::Foreign | Violation::MalformedReply, _) => false,
+            // No later update repairs a collection.
+            _ if dataset.get_table(id.table_index).spec.collection.is_some() => {
+                history.has_failure_since(0)
+            }
             (_, Command::Read { .. })
                 if !dataset.get_table(id.table_index).spec.supports_edits() =>
             {
@@ -154,6 +159,7 @@ impl<'a> Checker<'a> {
         let table = self.dataset.get_table(request.id.table_index);
         self.expected_reply.clear();
         let expected = match request.command {
+            _ if table.spec.collection.is_some() => return None,
             Command::Read { projection, .. } if request.version.is_present() => {
                 let content = table.get_content(request.id.row, request.version);
                 content.append_reply(&mut self.expected_reply, projection);
@@ -171,10 +177,24 @@ impl<'a> Checker<'a> {
 
     fn check_frame(&mut self, request: &Request, reply: Frame<'_>) -> Result<(), Violation> {
         let require = |is_correct: bool, violation| is_correct.then_some(()).ok_or(violation);
+        if let Command::Read { is_absent, purpose, .. } = request.command
+            && let Some(window) =
+                self.dataset.get_table(request.id.table_index).get_window(request.id.row)
+        {
+            if is_absent {
+                return check_absent_reply(reply);
+            }
+            let last_sent = self.dataset.get_history(request.id).get_last_sent();
+            let offsets = get_offset(request.version)..=get_offset(last_sent);
+            return window.check_reply(purpose.get_query(request.start_ns), offsets, reply);
+        }
         match (request.command, reply) {
             (Command::Read { is_absent: true, .. }, _) => Err(Violation::Foreign),
             (Command::Read { projection, .. }, _) => self.check_row(request, projection, reply),
-            (Command::Write { reply: expected, .. }, Frame::Integer(value)) => match expected {
+            (
+                Command::Write { reply: expected, .. } | Command::PartialWrite { reply: expected },
+                Frame::Integer(value),
+            ) => match expected {
                 WriteReply::Counter(counter) => {
                     require(value as u64 == counter, Violation::WrongCounter)
                 }
@@ -265,6 +285,12 @@ impl<'a> Checker<'a> {
                 }
             }
             Command::Expire => self.record_write(latency_ns, error_code),
+            Command::PartialWrite { .. } => {
+                if let Some(code) = error_code {
+                    self.dataset.get_history(request.id).record_failure(request.version);
+                    add_count(&mut self.statistics.counts.write_errors, code, 1);
+                }
+            }
             Command::Multi | Command::Queued | Command::Exec { .. } => {}
         }
     }

@@ -5,6 +5,7 @@
 
 mod backfill;
 mod checker;
+mod collection;
 mod dataset;
 mod event_loop;
 mod history;
@@ -17,11 +18,13 @@ mod table;
 #[cfg(test)]
 mod tests;
 mod traffic;
+mod velocity;
 mod workload;
 
 pub use self::backfill::BackfillLoad;
 pub use self::session::Session;
 pub use self::traffic::OfferedLoad;
+pub use self::velocity::VelocityMix;
 pub use self::workload::{Backfill, TableSpec, Workload, WorkloadClass};
 
 /// A fast hash function: the two halves of a 128-bit product, combined.

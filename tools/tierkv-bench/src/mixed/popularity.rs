@@ -37,7 +37,9 @@ impl Popularity {
     pub fn sample_row(&self, random: &mut SmallRng, time_s: f64) -> u32 {
         let spec = &self.spec;
         if spec.hot_key_share > 0.0 && random.random::<f64>() < spec.hot_key_share {
-            return 0;
+            return spec
+                .collection
+                .map_or(0, |collection| random.random_range(0..collection.hot_key_count.max(1)));
         }
         let mut row = self.sample_rank(random);
         if spec.turnover_period_s > 0.0 {

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use super::collection::{Query, get_offset};
 use super::dataset::{Dataset, RowId};
 use super::history::{Version, WriteKind};
 use super::key::{Key, KeyId};
@@ -19,6 +20,17 @@ pub enum ReadPurpose {
     Sweep,
 }
 
+impl ReadPurpose {
+    /// Returns the read of a collection. The random `start_ns` selects one of two.
+    pub fn get_query(self, start_ns: u64) -> Query {
+        match self {
+            Self::Sweep => Query::Whole,
+            _ if start_ns.is_multiple_of(2) => Query::Newest,
+            _ => Query::Summary,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Command {
     /// With `is_absent`, the key is not that of a row, and is never written.
@@ -33,6 +45,10 @@ pub enum Command {
         has_expire: bool,
     },
     Expire,
+    /// The first of the two commands that write a collection. A `Write` follows it.
+    PartialWrite {
+        reply: WriteReply,
+    },
     Multi,
     Queued,
     /// Stands for the header of EXEC's array. The requests for its elements follow.
@@ -75,6 +91,8 @@ pub struct Sender<'a> {
     write_connection_count: usize,
     /// For each node, the index in `pipelines` that reads use now.
     read_selections: Vec<usize>,
+    /// The node that gets all reads now, if the nodes are endpoints.
+    read_endpoint: usize,
     read_rotation: usize,
     write_rotation: usize,
     shares_connections: bool,
@@ -97,6 +115,7 @@ impl<'a> Sender<'a> {
             read_connection_count: connection_count - write_connection_count,
             write_connection_count,
             read_selections: (0..node_count).map(|node| node * connection_count).collect(),
+            read_endpoint: 0,
             read_rotation: 0,
             write_rotation: 0,
             shares_connections: workload.shares_connections,
@@ -119,6 +138,7 @@ impl<'a> Sender<'a> {
     /// shared, and otherwise the next in turn.
     pub fn select_read_connections(&mut self) {
         self.read_rotation = (self.read_rotation + 1) % self.read_connection_count;
+        self.read_endpoint = (self.read_endpoint + 1) % self.topology.nodes.len();
         let stride = self.get_connections_per_node();
         for (node, selection) in self.read_selections.iter_mut().enumerate() {
             let candidate_count =
@@ -138,9 +158,20 @@ impl<'a> Sender<'a> {
     pub fn send_key_read(&mut self, key_id: KeyId, projection: u8, request: Request) {
         let table = self.dataset.get_table(request.id.table_index);
         let key = table.key_format.create_key(key_id);
-        let index = self.read_selections[self.get_node_index(&key)];
+        let node_index = if self.topology.has_endpoints {
+            self.read_endpoint
+        } else {
+            self.get_node_index(&key)
+        };
+        let index = self.read_selections[node_index];
         let pipeline = &mut self.pipelines[index];
-        table.encode_read(&mut pipeline.output, &key, projection);
+        match (table.get_window(request.id.row), request.command) {
+            (Some(window), Command::Read { purpose, .. }) => {
+                let query = purpose.get_query(request.start_ns);
+                window.encode_read(&mut pipeline.output, &key, query, get_offset(request.version));
+            }
+            _ => table.encode_read(&mut pipeline.output, &key, projection),
+        }
         pipeline.pending.push_back(request);
     }
 
@@ -210,9 +241,27 @@ impl<'a> Sender<'a> {
     fn encode_write(&mut self, write: Write, key: &Key, connection: usize, start_ns: u64) {
         let Write { id, kind, has_expiry } = write;
         let table = self.dataset.get_table(id.table_index);
-        let transition = self.dataset.get_history(id).begin_write(kind, connection);
         let index = self.get_write_pipeline_index(key, connection);
         let Pipeline { output, pending } = &mut self.pipelines[index];
+        if let Some(window) = table.get_window(id.row) {
+            let version =
+                self.dataset.get_history(id).begin_write(WriteKind::Whole, connection).next;
+            let [first, last] = match kind {
+                WriteKind::Edit => window.encode_update(output, key, get_offset(version)),
+                _ => window.encode_load(output, key, get_offset(version)),
+            };
+            let commands = [
+                Command::PartialWrite { reply: first },
+                Command::Write { reply: last, has_expire: false },
+            ];
+            return pending.extend(commands.map(|command| Request {
+                command,
+                id,
+                version,
+                start_ns,
+            }));
+        }
+        let transition = self.dataset.get_history(id).begin_write(kind, connection);
         let reply = table.encode_write(output, key, id.row, transition, has_expiry);
         let has_expire = has_expiry && table.needs_expire_command(transition.kind);
         let command = Command::Write { reply, has_expire };

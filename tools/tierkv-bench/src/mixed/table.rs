@@ -7,6 +7,7 @@
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use super::collection::Window;
 use super::history::{Transition, Version, WriteKind};
 use super::key::{Fragment, Key, KeyFormat};
 use super::workload::TableSpec;
@@ -150,6 +151,16 @@ impl Table {
             edit_count => (u32::from(first_group) + edit_count) % self.group_count as u32,
         };
         RowContent { table: self, row, version, salt, last_group: last_group as usize }
+    }
+
+    /// Returns `None` unless the rows are collections.
+    #[inline]
+    pub fn get_window(&self, row: u32) -> Option<Window> {
+        Some(Window::new(
+            self.spec.collection.as_ref()?,
+            row,
+            hash_integer(self.salt ^ u64::from(row)),
+        ))
     }
 
     #[inline]

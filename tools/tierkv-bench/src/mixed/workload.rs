@@ -9,6 +9,7 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 
+use super::collection::CollectionSpec;
 use super::key::ROW_COUNT_MULTIPLE;
 use super::table::{HEADER_LENGTH, MAX_STRING_LENGTH};
 use crate::options::SizeRange;
@@ -22,6 +23,9 @@ const MAX_TABLE_BYTES: f64 = 300e6;
 const ROW_OVERHEAD_BYTES: f64 = 50.0;
 /// Approximately a field's name and lengths.
 const FIELD_OVERHEAD_BYTES: f64 = 10.0;
+/// Approximately a member with its score and offset.
+const MEMBER_BYTES: f64 = 26.0;
+const MAX_MEMBER_COUNT: usize = 400_000;
 
 #[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
@@ -57,6 +61,9 @@ pub struct TableSpec {
     pub turnover_period_s: f64,
     /// The share of writes that create a spare row, which takes the rank of a random hot row.
     pub replacement_share: f64,
+    /// If present, the rows are sorted sets, sets or lists, and the sizes of fields and values are not used.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub collection: Option<CollectionSpec>,
 }
 
 #[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
@@ -115,17 +122,17 @@ enum TableKind {
 }
 
 /// Draws an integer whose logarithm is uniform.
-fn draw_magnitude(random: &mut SmallRng, min: usize, max: usize) -> usize {
+pub(super) fn draw_magnitude(random: &mut SmallRng, min: usize, max: usize) -> usize {
     random.random_range((min as f64).ln()..=(max as f64).ln()).exp().round() as usize
 }
 
-fn draw_size_range(random: &mut SmallRng, min: usize, max: usize) -> SizeRange {
+pub(super) fn draw_size_range(random: &mut SmallRng, min: usize, max: usize) -> SizeRange {
     let [first, second] = [(); 2].map(|()| draw_magnitude(random, min, max));
     SizeRange { min: first.min(second), max: first.max(second) }
 }
 
 /// Returns a multiple of 0.01 from `range` with `probability`, and otherwise 0.
-fn draw_share(random: &mut SmallRng, probability: f64, range: Range<f64>) -> f64 {
+pub(super) fn draw_share(random: &mut SmallRng, probability: f64, range: Range<f64>) -> f64 {
     let share = (random.random_range(range) * 100.0).round() / 100.0;
     if random.random_bool(probability) { share } else { 0.0 }
 }
@@ -152,6 +159,7 @@ impl TableSpec {
             hot_key_share: 0.0,
             turnover_period_s: 0.0,
             replacement_share: 0.0,
+            collection: None,
         }
     }
 
@@ -208,6 +216,14 @@ impl TableSpec {
 
     /// Estimates the stored size of a row.
     pub fn get_row_bytes(&self) -> f64 {
+        if let Some(collection) = self.collection {
+            let (min, max) =
+                (collection.member_count.min as f64, collection.member_count.max as f64);
+            let hot_count =
+                f64::from(collection.hot_key_count) * collection.hot_member_count as f64;
+            let mean_count = min * (1.0 + (max / min).ln()) + hot_count / f64::from(self.row_count);
+            return ROW_OVERHEAD_BYTES + mean_count * MEMBER_BYTES;
+        }
         let value_bytes = self.value_size.map_or(5.0, SizeRange::get_mean);
         match self.field_count {
             0 => ROW_OVERHEAD_BYTES + value_bytes,
@@ -240,6 +256,25 @@ impl TableSpec {
         if let Some(size) = self.value_size {
             let max_size = MAX_STRING_LENGTH.min((16 << 20) / self.field_count.max(1));
             check_size_range("value_size", size, HEADER_LENGTH, max_size)?;
+        }
+        if let Some(collection) = self.collection {
+            check_size_range("member_count", collection.member_count, 1, MAX_MEMBER_COUNT)?;
+            check_range("hot_key_count", collection.hot_key_count, 0, self.hot_row_count)?;
+            let min_count = usize::from(collection.hot_key_count > 0);
+            check_range(
+                "hot_member_count",
+                collection.hot_member_count,
+                min_count,
+                MAX_MEMBER_COUNT,
+            )?;
+            ensure!(
+                self.supports_edits()
+                    && self.edit_share == 1.0
+                    && [self.expire_share, self.transaction_share, self.replacement_share]
+                        == [0.0; 3],
+                "a table of collections needs no value_size, an edit_share of 1, and an expire_share, \
+                 transaction_share and replacement_share of 0"
+            );
         }
         check_range("skew", self.skew, 0.0, 10.0)?;
         check_range("turnover_period_s", self.turnover_period_s, 0.0, 1e9)?;
@@ -355,6 +390,10 @@ impl Workload {
         }
     }
 
+    pub fn has_collections(&self) -> bool {
+        self.tables.iter().any(|table| table.collection.is_some())
+    }
+
     pub fn get_class(&self) -> WorkloadClass {
         let has_large_rows = self.tables.iter().any(|table| table.get_row_bytes() >= 1024.0);
         if has_large_rows || self.backfill.is_some() {
@@ -372,6 +411,11 @@ impl Workload {
     pub fn validate(&self) -> anyhow::Result<()> {
         check_range("the number of tables", self.tables.len(), 1, 10)?;
         self.tables.iter().try_for_each(TableSpec::validate)?;
+        ensure!(
+            !self.has_collections()
+                || (self.backfill.is_none() && self.delete_share + self.delete_burst_share == 0.0),
+            "a workload with collections can have no backfill, delete_share or delete_burst_share"
+        );
         check_size_range("fetch_width", self.fetch_width, 1, 10_000)?;
         check_size_range("write_pipeline_length", self.write_pipeline_length, 1, 10_000)?;
         check_range("delete_burst_length", self.delete_burst_length, 1, 10_000)?;
@@ -424,7 +468,15 @@ impl fmt::Display for Workload {
         )?;
         self.tables.iter().try_for_each(|table| {
             write!(output, "\n  {} rows, Zipf {}: ", table.row_count, table.skew)?;
-            if table.field_count > 0 {
+            if let Some(CollectionSpec { kind, member_count, hot_key_count, hot_member_count }) =
+                table.collection
+            {
+                write!(output, "{kind:?} of {}-{} members", member_count.min, member_count.max)?;
+                return match hot_key_count {
+                    0 => Ok(()),
+                    _ => write!(output, ", and {hot_key_count} hot ones of {hot_member_count}"),
+                };
+            } else if table.field_count > 0 {
                 write!(output, "hashes of {} ", table.field_count)?;
             }
             match table.value_size {

@@ -1,5 +1,6 @@
 //! Traffic and its checks against a model server, in simulated time.
 
+mod collections;
 mod model_server;
 
 use std::time::Duration;
