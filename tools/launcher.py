@@ -134,9 +134,9 @@ class LocalCluster(ExitStack):
         self.spawn("s3sim", pin_command([binary or self.binary, "s3sim", *flags], cpus))
         wait_until(lambda: is_listening(self.store_port), "the start of the stand-in")
 
-    def initialize_store(self, namespace_count: int) -> None:
+    def initialize_store(self, namespace_count: int, *flags: str) -> None:
         command = [str(self.binary), "init", *self.store_flags, f"--namespaces={namespace_count}"]
-        subprocess.run(command, env=ENVIRONMENT, check=True, stdout=subprocess.DEVNULL)
+        subprocess.run([*command, *flags], env=ENVIRONMENT, check=True, stdout=subprocess.DEVNULL)
 
     def spawn_node(
         self, index: int, flags: Sequence[str] = (), cpus: Sequence[int] = (), **settings: object

@@ -1,6 +1,7 @@
-"""Scores payments with Feast features and velocity counters, then erases one card."""
+"""Scores payments with Feast features and a sliding window, then erases one card."""
 
 import argparse
+import asyncio
 import tempfile
 import time
 from dataclasses import dataclass, field
@@ -16,6 +17,7 @@ CARD_COUNT = 10_000
 VELOCITY_WINDOW_SECONDS = 600
 MAX_PAYMENTS_PER_WINDOW = 3
 DECLINE_SCORE = 2
+FETCH_TIMEOUT_SECONDS = 2
 
 
 @dataclass(frozen=True)
@@ -23,8 +25,9 @@ class Payment:
     card_id: int
     amount: float
     country: str
-    # Created with the payment, so that a redelivery carries the same ID.
+    # Created with the payment, so that a redelivery carries the same ID and time.
     request_id: str = field(default_factory=tierkv.create_request_id)
+    unix_time: float = field(default_factory=time.time)
 
 
 def get_velocity_key(card_id: int) -> str:
@@ -35,21 +38,29 @@ def list_card_keys(card_id: int) -> list[bytes | str]:
     return [get_profile_key(card_id), get_velocity_key(card_id)]
 
 
-def count_payment(client: tierkv.Client, payment: Payment) -> int:
-    """Return the number of the card's payments in the current window, with this one."""
+async def count_payments(client: tierkv.AsyncClient, payment: Payment) -> int:
+    """Return the number of the card's payments in the window that ends with `payment`."""
+    start_time = payment.unix_time - VELOCITY_WINDOW_SECONDS
+    # The exclusive end omits an earlier delivery of this payment.
+    command = ("ZCOUNT", get_velocity_key(payment.card_id), start_time, f"({payment.unix_time}")
+    [earlier_count] = await client.fetch([command], timeout=FETCH_TIMEOUT_SECONDS)
+    if isinstance(earlier_count, Exception):
+        raise earlier_count
+    return int(earlier_count) + 1
+
+
+async def record_payment(writer: tierkv.Writer, payment: Payment) -> None:
+    """Add `payment` to its card's window, without waiting for the commit."""
     key = get_velocity_key(payment.card_id)
-    replies = client.execute_transaction(
-        [("INCR", key), ("EXPIRE", key, VELOCITY_WINDOW_SECONDS, "NX")],
+    await writer.submit(
+        ("ZADD", key, payment.unix_time, payment.request_id),
+        ("ZREMRANGEBYSCORE", key, "-inf", f"({payment.unix_time - VELOCITY_WINDOW_SECONDS}"),
+        ("EXPIRE", key, VELOCITY_WINDOW_SECONDS),
         request_id=payment.request_id,
     )
-    return int(replies[0])
 
 
-def score_payment(store: FeatureStore, client: tierkv.Client, payment: Payment) -> str:
-    try:
-        payment_count = count_payment(client, payment)
-    except tierkv.ErasedError:
-        return f"card {payment.card_id} is erased, so its payment is not recorded"
+def score_payment(store: FeatureStore, payment: Payment, payment_count: int) -> str:
     profile = store.get_online_features(FEATURES, [{"card_id": payment.card_id}]).to_dict()
     mean_amount, home_country = profile["mean_amount"][0], profile["home_country"][0]
     has_profile = mean_amount is not None
@@ -62,6 +73,17 @@ def score_payment(store: FeatureStore, client: tierkv.Client, payment: Payment) 
     reasons = [name for name, is_raised in signals.items() if is_raised]
     decision = "decline" if len(reasons) >= DECLINE_SCORE else "approve"
     return f"card {payment.card_id}, payment {payment_count}: {decision} {reasons}"
+
+
+async def process_payments(address: str, store: FeatureStore, payments: list[Payment]) -> None:
+    async with tierkv.AsyncClient(f"redis://{address}") as client, client.create_writer() as writer:
+        for payment in payments:
+            print(score_payment(store, payment, await count_payments(client, payment)))
+            await record_payment(writer, payment)
+            # The decision has not waited for this commit. Only the next count needs it.
+            await writer.flush()
+        if writer.erased_count:
+            print(f"payments of erased cards that are not recorded: {writer.erased_count}")
 
 
 def erase_card(client: tierkv.Client, card_id: int, wait_seconds: float) -> str:
@@ -96,16 +118,16 @@ def main() -> None:
     ):
         unblock_card(arguments.address, 5)
         store = materialize_profiles(arguments.address, Path(directory), CARD_COUNT)
-        # An earlier run leaves counters.
+        # An earlier run leaves payments.
         client.execute_batch([("DEL", get_velocity_key(card_id)) for card_id in (4, 5, 6)])
 
         redelivered = Payment(4, 35.0, "NZ")
         burst = [Payment(5, 9.99, "BR") for _ in range(4)]
-        for payment in [redelivered, redelivered, *burst, Payment(6, 2500.0, "JP")]:
-            print(score_payment(store, client, payment))
+        payments = [redelivered, redelivered, *burst, Payment(6, 2500.0, "JP")]
+        asyncio.run(process_payments(arguments.address, store, payments))
 
         print(f"card 5 is deleted; erasure is {erase_card(client, 5, arguments.erasure_wait)}")
-        print(score_payment(store, client, Payment(5, 9.99, "BR")))
+        asyncio.run(process_payments(arguments.address, store, [Payment(5, 9.99, "BR")]))
 
 
 if __name__ == "__main__":

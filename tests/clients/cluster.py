@@ -176,7 +176,7 @@ class Cluster(LocalCluster):
             self.start_minio()
         else:
             self.start_stand_in()
-        self.initialize_store(NAMESPACE_COUNT)
+        self.initialize_store(NAMESPACE_COUNT, "--unstable-features")
         for index in range(CLUSTER_SIZE):
             self.start_node(index)
         self.wait_until_converged()
