@@ -45,7 +45,16 @@ whether the disk or the CPU was slow. A pipeline has at most 512. The limit is n
 
 ## Result
 
-`tierkv bench tiers --disk-stall`, one run each on a busy machine. Three nodes, the store and the generator shared the cores.
+`tierkv bench tiers --backfill-size 0 --steady-phases 1 --duration 10s --disk-stall 2s --ssd-size 60MiB --store-cores 8`, three alternating runs on an idle machine with 32 AMD EPYC cores. No request failed in either version.
+
+| | Before (`d554334`) | After |
+|---|---|---|
+| Store reads per 100 fetches, from 5 to 15 s after the stall | 10.7, 10.4, 23.3 | 0, 0, 0.07 |
+| Fetch p99 then, ms | 38, 38, 48 | 2.9, 5.5, 4.2 |
+| Fetch p99 in the stall's phase, ms | 346, 330, 253 | 211, 273, 254 |
+| Steady p50, ms, which includes the cost of the submission thread | 1.59, 1.41, 1.74 | 1.55, 1.72, 1.77 |
+
+The rest are single runs on a busy machine, the first three with a backfill. Three nodes, the store and the generator shared the cores.
 
 | | Before | After |
 |---|---|---|
