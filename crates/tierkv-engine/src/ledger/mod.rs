@@ -139,6 +139,12 @@ impl Ledger {
         self.position_hasher.hash_position(position)
     }
 
+    /// See [`BlockFilter::may_contain_position`]. It is not inlined, so that a profile shows its cost.
+    #[inline(never)]
+    pub fn may_block_position(&self, position: Position, start_ms: u64) -> bool {
+        self.block_filter.may_contain_position(self.hash_position(position), start_ms)
+    }
+
     pub fn get_index_range(&self) -> EraseIndexRange {
         self.index_range
     }

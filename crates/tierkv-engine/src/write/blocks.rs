@@ -103,9 +103,8 @@ impl Transaction<'_> {
     pub(super) fn admit_row(&mut self, key: Key<'_>) -> bool {
         let ledger = self.blocks.ledger;
         let Some(start_ms) = ledger.get_block_start_ms(self.get_time_ms()) else { return true };
-        let filter = ledger.get_block_filter();
-        let may_be_blocked = (filter.may_contain_any(start_ms)
-            && filter.may_contain_position(ledger.hash_position(key.position), start_ms))
+        let may_be_blocked = (ledger.get_block_filter().may_contain_any(start_ms)
+            && ledger.may_block_position(key.position, start_ms))
             || !self.blocks.written_entries.is_empty();
         if !may_be_blocked
             || self.blocks.policy == BlockPolicy::Admit
