@@ -29,5 +29,10 @@ impl Namespace {
         self.writer.prefetch_open_batch();
         self.index.prefetch_write_lists();
         self.expiry_index.prefetch_bucket(position);
+        if let Some(start_ms) = self.ledger.get_block_start_ms(self.get_observed_time_ms())
+            && self.ledger.get_block_filter().may_contain_any(start_ms)
+        {
+            self.ledger.prefetch_block_word(position);
+        }
     }
 }

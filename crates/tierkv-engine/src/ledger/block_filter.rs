@@ -136,6 +136,11 @@ impl BlockFilter {
         self.positions.load().may_contain(hash, start_ms)
     }
 
+    #[inline]
+    pub fn prefetch_position(&self, hash: PositionHash) {
+        self.positions.load().prefetch_word(hash);
+    }
+
     /// Like [`Self::may_contain_any`], for the key with `digest`.
     #[inline]
     pub fn may_contain(&self, digest: KeyDigest, start_ms: u64) -> bool {

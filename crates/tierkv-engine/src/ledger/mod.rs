@@ -145,6 +145,12 @@ impl Ledger {
         self.block_filter.may_contain_position(self.hash_position(position), start_ms)
     }
 
+    /// Starts loading the word that [`Self::may_block_position`] reads.
+    #[inline(never)]
+    pub fn prefetch_block_word(&self, position: Position) {
+        self.block_filter.prefetch_position(self.hash_position(position));
+    }
+
     pub fn get_index_range(&self) -> EraseIndexRange {
         self.index_range
     }

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
+use tierkv_cache::prefetch_value;
 use tierkv_format::ledger::PositionHash;
 use tierkv_runtime::{MemoryPool, Reservation};
 
@@ -48,6 +49,11 @@ impl PositionFilter {
         let mixed = hash.wrapping_mul(0x9e37_79b9_7f4a_7c15);
         let bits = (1..=BITS_PER_KEY).map(|index| 1 << (mixed >> (64 - 6 * index) & 63));
         Some((word, bits.fold(0, |mask, bit| mask | bit)))
+    }
+
+    #[inline]
+    pub fn prefetch_word(&self, hash: PositionHash) {
+        self.find_bits(hash).inspect(|(word, _)| prefetch_value(*word));
     }
 
     /// Returns false only if no blocked key with `hash` was erased from `start_ms` on.
