@@ -10,7 +10,7 @@ Paged values and logged edits share state between versions and batches. The regi
 
 A lost reply of `SPOP` multiplies the search by the size of the set, so a history has only one. These clients run only with `--collections`, so that the other seeds keep their workloads. The model has no `FLUSHALL`.
 
-| Planted bug | First seed that showed it |
+| Planted bug | First seed that showed it, before `COPY`, `RENAME` and bitmaps were added |
 |---|---|
 | `patch_changes_committed_pages` | 2 |
 | `edit_omits_earlier_commands`, `edit_includes_other_key` | 8 |

@@ -9,6 +9,8 @@ const WRITER_PIPELINE_COUNT: usize = 8;
 const READER_PIPELINE_COUNT: usize = 28;
 /// A client stops after this many pipelines with an error or without a reply.
 const MAX_FAILURE_COUNT: usize = 30;
+/// Replaces `ERASED` if the transaction has deleted the blocked key.
+const BLOCKED_AFTER_DELETE: &str = "ERR the transaction deletes a key and then writes it";
 
 /// The strings and numbers of a reply, with `0` for nil; or its error message.
 pub type FlatReply = Result<Vec<String>, String>;
@@ -140,8 +142,11 @@ impl<'a> CollectionClient<'a> {
         for _ in 0..later_count {
             let action = match draw(30) {
                 0 => Action::draw_expiry(now_us, draw),
-                // ONCE refuses the reads of a hash.
-                1..6 if keys.kind != Kind::Hash => Action::draw_read(keys, draw),
+                // ONCE refuses the reads of a hash or string.
+                1..6 if !matches!(keys.kind, Kind::Hash | Kind::Bitmap) => {
+                    Action::draw_read(keys, draw)
+                }
+                6 => Action::Rename,
                 _ => Action::draw_write(keys, draw),
             };
             commands.push(Command { key: draw(KEY_COUNT as u64) as usize, action });
@@ -178,14 +183,19 @@ impl<'a> CollectionClient<'a> {
     ) -> Vec<String> {
         // EXECABORT would hide a syntax error inside a transaction.
         let errors = replies.iter().filter_map(|(reply, _)| reply.as_ref().err());
-        let mut unexpected_errors =
-            Vec::from_iter(errors.filter(|message| message.starts_with("ERR ")).cloned());
+        let mut unexpected_errors = Vec::from_iter(
+            errors
+                .filter(|message| {
+                    message.starts_with("ERR ") && !message.starts_with(BLOCKED_AFTER_DELETE)
+                })
+                .cloned(),
+        );
         let mut has_failure = false;
         for (request, index) in std::mem::take(&mut self.pipeline) {
             let outcome = match replies.get(index) {
                 None => RowOutcome::Uncertain,
                 Some((Ok(texts), _)) => RowOutcome::Completed(
-                    texts.iter().map(|text| self.keys.parse_text(text)).collect(),
+                    texts.iter().flat_map(|text| self.keys.list_numbers(text)).collect(),
                 ),
                 Some((Err(message), _)) => {
                     interpret_error(&request, message).unwrap_or_else(|| {
@@ -229,6 +239,9 @@ fn interpret_error(request: &Request, message: &str) -> Option<RowOutcome> {
         "NOPERM" if request.commands[0].action == Action::Unblock => Some(RowOutcome::Refused),
         "INDETERMINATE" => Some(RowOutcome::Uncertain),
         "ERASED" => Some(RowOutcome::Completed(vec![ERASED])),
+        "ERR" if request.commands.len() > 1 && message.starts_with(BLOCKED_AFTER_DELETE) => {
+            Some(RowOutcome::Completed(vec![ERASED]))
+        }
         "APPLIED" | "EXPIREDID" if message.contains("already ran") => {
             request.id.map(|_| RowOutcome::Applied)
         }

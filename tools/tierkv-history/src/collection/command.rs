@@ -56,6 +56,8 @@ pub enum Action {
     Store,
     /// Replaces the other key by this one, with its TTL. The two may then share pages.
     Copy,
+    /// Only in a transaction, in which its error for an absent key is text like `OK`.
+    Rename,
     /// `expiry_ms` is a time of the history's clock. `None` removes the TTL.
     SetExpiry {
         expiry_ms: Option<u64>,
@@ -115,6 +117,7 @@ impl Action {
             (3, _) => Self::SetExpiry { expiry_ms: None },
             (4, SortedSet | Set) => Self::Store,
             (27, _) => Self::Copy,
+            (_, Bitmap) => Self::Insert { first: member, count, salt: 0 },
             (5..11, List) => Self::Remove { first: member, count: 1 },
             (5..11, _) => Self::Remove { first: member, count },
             (11..16, SortedSet | Hash) => Self::Increment { member },
@@ -144,8 +147,24 @@ impl Command {
         let join_members = |first: i64, count: i64, format: &dyn Fn(i64) -> String| {
             Vec::from_iter((first..first + count).map(format)).join(" ")
         };
+        let get_offset = |member: i64| member * keys.member_bytes as i64 * 8 + 7;
         let select_name = |names: [&'static str; 4]| names[keys.kind as usize];
         match (self.action, keys.kind) {
+            (ReadAll, Bitmap) => format!("GET {key}"),
+            (CountMembers, Bitmap) => format!("BITCOUNT {key}"),
+            (FindMember { member }, Bitmap) => format!("GETBIT {key} {}", get_offset(member)),
+            (Insert { first, count: 1, .. }, Bitmap) => {
+                format!("SETBIT {key} {} 1", get_offset(first))
+            }
+            (Insert { first, count, .. }, Bitmap) => {
+                // ONCE refuses SET, which returns the old bits.
+                let format_change = |member| format!("INCRBY u1 {} 1", get_offset(member));
+                format!(
+                    "BITFIELD {key} OVERFLOW SAT {}",
+                    join_members(first, count, &format_change)
+                )
+            }
+            (Rename, _) => format!("RENAME {key} {other_key}"),
             (ReadAll, SortedSet) => format!("ZRANGE {key} 0 -1 WITHSCORES"),
             (ReadAll, Set) => format!("SMEMBERS {key}"),
             (ReadAll, List) => format!("LRANGE {key} 0 -1"),
@@ -166,7 +185,7 @@ impl Command {
                 let members = join_members(first, count, &|member| match kind {
                     SortedSet => format!("{} {}", compute_value(member, salt), text(member)),
                     Hash => format!("{} {}", text(member), compute_value(member, salt)),
-                    Set | List => text(member),
+                    Set | List | Bitmap => text(member),
                 });
                 format!("{} {key} {members}", select_name(["ZADD", "SADD", push, "HSET"]))
             }

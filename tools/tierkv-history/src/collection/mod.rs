@@ -1,4 +1,4 @@
-//! Short histories of two sorted sets, sets, lists or wide hashes in one slot.
+//! Short histories of two sorted sets, sets, lists, wide hashes or bitmaps in one slot.
 //!
 //! Clients pipeline commands and transactions, with and without request IDs. The history must have one order of all
 //! requests and expiries. The model shares no code with the server.
@@ -33,6 +33,8 @@ pub enum Kind {
     Set,
     List,
     Hash,
+    /// A string in which each member is one bit, `member_bytes` after the previous one.
+    Bitmap,
 }
 
 /// The keys of one history.
@@ -58,7 +60,8 @@ impl CollectionKeys {
         mut draw: impl FnMut(u64) -> u64,
     ) -> Self {
         let kind =
-            [Kind::SortedSet, Kind::SortedSet, Kind::Set, Kind::List, Kind::Hash][draw(5) as usize];
+            [Kind::SortedSet, Kind::SortedSet, Kind::Set, Kind::List, Kind::Hash, Kind::Bitmap]
+                [draw(6) as usize];
         let sizes = if kind == Kind::Hash { &SIZES[3..] } else { &SIZES };
         let (member_count, member_bytes) = sizes[draw(sizes.len() as u64) as usize];
         Self { prefix, kind, member_count, member_bytes, has_erase_block, origin_ms }
@@ -71,6 +74,20 @@ impl CollectionKeys {
     /// The byte order of the results is the numeric order of `member`.
     fn format_member(&self, member: i64) -> String {
         format!("m{member:09}").repeat(self.member_bytes / MEMBER_UNIT_BYTES)
+    }
+
+    fn list_numbers(&self, text: &str) -> Vec<i64> {
+        if self.kind != Kind::Bitmap || !text.starts_with('\0') {
+            return vec![self.parse_text(text)];
+        }
+        let decode_byte = |(index, byte): (usize, u8)| match byte {
+            0 if index + 1 < text.len() => None,
+            1 if index.is_multiple_of(self.member_bytes) => {
+                Some((index / self.member_bytes) as i64)
+            }
+            _ => Some(OTHER_TEXT),
+        };
+        text.bytes().enumerate().filter_map(decode_byte).collect()
     }
 
     fn parse_text(&self, text: &str) -> i64 {

@@ -25,7 +25,9 @@ fn list_numbers(kind: Kind, entries: &[Entry]) -> Vec<i64> {
         Kind::SortedSet | Kind::Hash => {
             entries.iter().flat_map(|&[value, member]| [member, value]).collect()
         }
-        Kind::Set | Kind::List => entries.iter().map(|&[_, member]| member).collect(),
+        Kind::Set | Kind::List | Kind::Bitmap => {
+            entries.iter().map(|&[_, member]| member).collect()
+        }
     }
 }
 
@@ -56,7 +58,7 @@ impl Collection {
         let entries = Rc::make_mut(&mut self.entries);
         entries.extend(added);
         match kind {
-            Kind::SortedSet | Kind::Set => entries.sort(),
+            Kind::SortedSet | Kind::Set | Kind::Bitmap => entries.sort(),
             Kind::Hash => entries.sort_by_key(|entry| entry[1]),
             Kind::List => {}
         }
@@ -65,7 +67,7 @@ impl Collection {
     fn insert_members(&mut self, kind: Kind, first: i64, count: i64, salt: i64) -> i64 {
         let added = (first..first + count).map(|member| match kind {
             Kind::SortedSet | Kind::Hash => [compute_value(member, salt), member],
-            Kind::Set | Kind::List => [0, member],
+            Kind::Set | Kind::List | Kind::Bitmap => [0, member],
         });
         if kind != Kind::List {
             let replaced_count = self.remove_members(first, count);
@@ -93,15 +95,25 @@ impl State {
             self.0.get_disjoint_mut([command.key, 1 - command.key]).expect("the key is 0 or 1");
         let length = this.entries.len();
         let number = match command.action {
+            Action::ReadAll if kind == Kind::Bitmap && length == 0 => 0,
             Action::ReadAll => return Some(list_numbers(kind, &this.entries)),
             Action::CountMembers => length as i64,
             Action::FindMember { member } => match kind {
-                Kind::Set => this.find_index(member).is_some().into(),
+                Kind::Set | Kind::Bitmap => this.find_index(member).is_some().into(),
                 Kind::List => this.find_index(member).unwrap_or(0) as i64,
                 Kind::SortedSet | Kind::Hash => this.get_value(member),
             },
             Action::CountScores { min, max } => {
                 this.entries.iter().filter(|[score, _]| (min..=max).contains(score)).count() as i64
+            }
+            Action::Insert { first, count, salt } if kind == Kind::Bitmap => {
+                let added_count = this.insert_members(kind, first, count, salt);
+                // SETBIT returns the old bit, and BITFIELD the new ones.
+                return Some(if count == 1 {
+                    vec![1 - added_count]
+                } else {
+                    vec![1; count as usize]
+                });
             }
             Action::Insert { first, count, salt } => this.insert_members(kind, first, count, salt),
             Action::Remove { first, count } => this.remove_members(first, count),
@@ -144,6 +156,12 @@ impl State {
             Action::Copy => {
                 *other = Collection { is_blocked: other.is_blocked, ..this.clone() };
                 1
+            }
+            Action::Rename if length == 0 => OTHER_TEXT,
+            Action::Rename => {
+                (other.entries, other.expiry_ms) =
+                    (std::mem::take(&mut this.entries), this.expiry_ms);
+                OTHER_TEXT
             }
             Action::Store => {
                 (other.entries, other.expiry_ms) = (this.entries.clone(), None);
