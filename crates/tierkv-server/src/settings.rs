@@ -81,6 +81,10 @@ impl Server {
         *self.settings.reload.lock() = statistics;
     }
 
+    pub fn get_client_buffer_bytes(&self) -> usize {
+        self.client_memory.get_used_bytes()
+    }
+
     pub fn set_client_buffer_limit(&self, limit_bytes: usize) {
         self.client_memory.set_limit_bytes(limit_bytes);
     }

@@ -15,6 +15,7 @@ use crate::process::Process;
 use crate::random::Random;
 use crate::request::Request;
 use crate::resp::{Connection, Reply};
+use crate::watches::{WatchTracker, register_watches};
 use crate::world::{PROGRESS_TIMEOUT, World};
 
 /// A reply and the time of its arrival.
@@ -33,7 +34,7 @@ pub struct Client {
     pub timeout: Duration,
     pub port: Port,
     /// By process ID and port.
-    connections: BTreeMap<(usize, Port), Connection>,
+    connections: BTreeMap<(usize, Port), (Connection, WatchTracker)>,
     /// The node that is believed to own each hash tag.
     routes: BTreeMap<u64, usize>,
 }
@@ -101,23 +102,33 @@ impl Client {
         commands: &[String],
     ) -> Option<Vec<TimedReply>> {
         let connection_key = (process.id, self.port);
-        let mut connection = match self.connections.remove(&connection_key) {
+        let (mut connection, mut watches) = match self.connections.remove(&connection_key) {
             Some(connection) => connection,
-            None => Connection::new(process.connect_to_port(self.port, self.random.draw(0..2))?),
+            None => {
+                let stream = process.connect_to_port(self.port, self.random.draw(0..2))?;
+                (Connection::new(stream), WatchTracker::default())
+            }
         };
+        register_watches(&self.world, commands);
+        let start_us = self.world.scheduler.get_elapsed_time().as_micros() as u64;
         if !connection.send_commands(commands.iter()).await {
             return None;
         }
         let (deadline, mut replies) = (Instant::now() + self.timeout, Vec::new());
-        while replies.len() < commands.len() {
-            match timeout_at(deadline, connection.receive_reply()).await {
-                Ok(Some(reply)) => replies.push((reply, self.world.take_timestamp_us())),
-                _ => return Some(replies),
+        for command in commands {
+            let Ok(Some(reply)) = timeout_at(deadline, connection.receive_reply()).await else {
+                return Some(replies);
+            };
+            if self.port != Port::Cluster && reply.is_redirect() {
+                let message = format!("{command:.80} got {reply:?} on {:?}", self.port);
+                self.world.failures.report(Check::Reply, message);
             }
+            let reply = (reply, self.world.take_timestamp_us());
+            watches.check_reply(&self.world, command, start_us, &reply);
+            replies.push(reply);
         }
-        let requests_reconnect = |(reply, _): &TimedReply| matches!(reply, Reply::Error(error) if error.ends_with("; reconnect"));
-        if !replies.iter().any(requests_reconnect) {
-            self.connections.insert(connection_key, connection);
+        if !replies.iter().any(|(reply, _)| reply.requests_reconnect()) {
+            self.connections.insert(connection_key, (connection, watches));
         }
         Some(replies)
     }
@@ -183,8 +194,6 @@ impl Client {
         let error = if let Reply::Error(error) = reply { error.clone() } else { String::new() };
         let outcome = request.decode_outcome(&world.parameters, reply);
         if outcome.is_none()
-            || (self.port != Port::Cluster
-                && (error.starts_with("MOVED") || error.starts_with("TRYAGAIN")))
             || (error.starts_with("CORRUPT")
                 && !world.damage_oracle.allows_corrupt(world, request, start_us))
         {

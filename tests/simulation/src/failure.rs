@@ -16,6 +16,8 @@ pub enum Check {
     Reply,
     Erasure,
     Memory,
+    /// A reply came later than the manual allows.
+    Deadline,
     /// Service resumes, and garbage disappears, once the faults stop.
     Progress,
     Panic,

@@ -29,6 +29,7 @@ pub async fn load_slot_map(client: &mut Client, seed: &Process) -> Option<Vec<Ar
 pub struct ClusterScan {
     start_us: u64,
     cursor: String,
+    options: String,
     listed_names: BTreeSet<String>,
 }
 
@@ -37,8 +38,14 @@ impl ClusterScan {
         Self {
             start_us: client.world.take_timestamp_us(),
             cursor: "0".into(),
+            options: String::new(),
             listed_names: BTreeSet::new(),
         }
+    }
+
+    /// Appends `options`, which start with a space, to each command.
+    pub fn with_options(self, options: String) -> Self {
+        Self { options, ..self }
     }
 
     /// Reads the remaining pages. Returns `None` after an error.
@@ -55,7 +62,8 @@ impl ClusterScan {
     pub async fn read_page(&mut self, client: &mut Client, process: &Process) -> Option<bool> {
         let (port, cursor) = (client.port, &self.cursor);
         client.port = if port == Port::Cluster { Port::Shard } else { port };
-        let replies = client.send_commands(process, &[format!("SCAN {cursor}")]).await;
+        let replies =
+            client.send_commands(process, &[format!("SCAN {cursor}{}", self.options)]).await;
         client.port = port;
         let Some([(Reply::Array(page), _)]) = replies.as_deref() else {
             tracing::info!(process = process.id, cursor, ?replies, "SCAN failed");

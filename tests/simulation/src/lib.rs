@@ -22,10 +22,12 @@ pub mod process;
 pub mod random;
 pub mod recovery;
 pub mod request;
+pub mod request_path;
 pub mod resp;
 pub mod scheduler;
 mod stream_monitor;
 mod trace;
+mod watches;
 pub mod workload;
 pub mod world;
 

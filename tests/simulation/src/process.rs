@@ -189,9 +189,19 @@ impl Process {
     }
 
     pub fn connect_to_port(&self, port: Port, worker_choice: usize) -> Option<DuplexStream> {
+        self.connect_with_buffer(port, worker_choice, SOCKET_BUFFER_BYTES)
+    }
+
+    /// Each direction of the connection buffers `buffer_bytes`.
+    pub fn connect_with_buffer(
+        &self,
+        port: Port,
+        worker_choice: usize,
+        buffer_bytes: usize,
+    ) -> Option<DuplexStream> {
         let service = self.service.lock().clone()?;
         let worker = service.workers[worker_choice % service.workers.len()].clone();
-        let (client_stream, server_stream) = tokio::io::duplex(SOCKET_BUFFER_BYTES);
+        let (client_stream, server_stream) = tokio::io::duplex(buffer_bytes);
         let serve = worker.serve_on_port(port, server_stream, "client:1".into());
         self.spawn(TaskClass::Current, serve.boxed());
         Some(client_stream)

@@ -104,7 +104,7 @@ pub async fn check_scan(world: &Arc<World>) {
     }
 }
 
-fn list_epochs(world: &World) -> Vec<u64> {
+pub(crate) fn list_epochs(world: &World) -> Vec<u64> {
     world.monitor.list_heads().iter().map(|head| head.epoch).collect()
 }
 

@@ -2,7 +2,7 @@
 
 use tierkv_testkit::async_client::encode_commands;
 use tierkv_testkit::resp::{Frame, parse_frame};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, DuplexStream, ReadHalf, WriteHalf};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Reply {
@@ -29,8 +29,18 @@ impl From<Frame<'_>> for Reply {
     }
 }
 
-pub struct Connection {
-    stream: DuplexStream,
+impl Reply {
+    pub fn requests_reconnect(&self) -> bool {
+        matches!(self, Self::Error(error) if error.ends_with("; reconnect"))
+    }
+
+    pub fn is_redirect(&self) -> bool {
+        matches!(self, Self::Error(error) if error.starts_with("MOVED") || error.starts_with("TRYAGAIN"))
+    }
+}
+
+pub struct Connection<S = DuplexStream> {
+    stream: S,
     input: Vec<u8>,
 }
 
@@ -51,6 +61,14 @@ impl Connection {
         self.stream.shutdown().await.expect("an in-memory stream shuts down without I/O");
     }
 
+    /// Separates the directions, so that a client can receive while it sends.
+    pub fn split_stream(self) -> (Connection<ReadHalf<DuplexStream>>, WriteHalf<DuplexStream>) {
+        let (stream, writer) = tokio::io::split(self.stream);
+        (Connection { stream, input: self.input }, writer)
+    }
+}
+
+impl<S: AsyncRead + Unpin> Connection<S> {
     /// Returns `None` once the node has closed the connection.
     pub async fn receive_reply(&mut self) -> Option<Reply> {
         loop {

@@ -13,7 +13,7 @@ use tierkv_cluster::{
 };
 use tierkv_engine::initialize_cluster;
 use tierkv_format::{ClusterRecord, NamespaceId};
-use tierkv_history::Event;
+use tierkv_history::{Event, WatchOracle};
 use tierkv_node::node::{Node, NodeConfig};
 use tierkv_runtime::instrument::record_probe;
 use tierkv_runtime::{Env, Executor, SeededRandom, Task, TaskClass};
@@ -68,6 +68,7 @@ pub struct World {
     pub record: ClusterRecord,
     pub machines: Vec<Machine>,
     pub history: Mutex<Vec<Event>>,
+    pub watch_oracle: Mutex<WatchOracle>,
     pub has_replaced_machine: AtomicBool,
     processes: Mutex<Vec<Arc<Process>>>,
     extra_processes: Mutex<Vec<Arc<Process>>>,
@@ -135,6 +136,7 @@ impl World {
             record: record.expect("init succeeds without faults"),
             machines,
             history: Mutex::default(),
+            watch_oracle: Mutex::default(),
             has_replaced_machine: AtomicBool::new(false),
             processes: Mutex::default(),
             extra_processes: Mutex::default(),

@@ -26,9 +26,11 @@ pub mod expiring_row;
 mod row_search;
 mod search;
 mod violation;
+mod watch_oracle;
 
 pub use event::{Event, Operation, Outcome, Response};
 pub use violation::{Violation, ViolationKind};
+pub use watch_oracle::WatchOracle;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {

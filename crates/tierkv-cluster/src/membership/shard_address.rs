@@ -1,6 +1,7 @@
 //! Keeps the shard port off every address that a slot map has named. See `journal/write-routing.md`.
 
 use futures::{StreamExt, TryStreamExt, stream};
+use tierkv_runtime::instrument::is_bug_planted;
 use tierkv_store::Store;
 
 use super::registry::{list_node_ids, read_registration};
@@ -38,7 +39,7 @@ pub(super) async fn check_shard_addresses(
     store: &Store,
     config: &ClusterConfig,
 ) -> Result<(), ClusterError> {
-    if config.shard_addresses.is_empty() {
+    if config.shard_addresses.is_empty() || is_bug_planted("shard_address_unchecked") {
         return Ok(());
     }
     let check_node = |node_id: String| async move {

@@ -192,6 +192,9 @@ impl Router {
             (Route::Moved(address), Some(Failure::Redirect(Redirect::Moved(_)))) => {
                 Failure::Redirect(Redirect::Moved(address))
             }
+            (Route::Moved(address), None) if is_bug_planted("unchecked_first_redirect") => {
+                Failure::Redirect(Redirect::Moved(address))
+            }
             (_, Some(failure)) => failure.clone(),
             (_, None) if read_deadline.is_some_and(is_late) => {
                 Failure::unavailable(CLIENT_TIMEOUT_REASON)

@@ -3,6 +3,7 @@
 //! The code of each refusal is `ERR`, because no library resends a command after it.
 
 use tierkv_commands::{CommandId, Role};
+use tierkv_runtime::instrument::is_bug_planted;
 
 use super::{HandlerResult, Refusal, Session};
 use crate::connection::Request;
@@ -19,6 +20,7 @@ impl Session {
             || self.proxy.is_some()
             || self.has_direct_routing
             || user_setting.unwrap_or(config.direct_writes)
+            || is_bug_planted("direct_port_routes_writes")
         {
             return Ok(());
         }
@@ -33,7 +35,9 @@ impl Session {
     /// nodes in its slot map, which can be stale.
     pub(super) fn require_single_node(&self) -> HandlerResult<()> {
         let server = &self.worker.server;
-        if server.cluster.get_topology().nodes.iter().all(|node| node.is_local || !node.is_live) {
+        if server.cluster.get_topology().nodes.iter().all(|node| node.is_local || !node.is_live)
+            || is_bug_planted("direct_port_scans_beside_peers")
+        {
             return Ok(());
         }
         Err(Refusal::Formatted(format!(

@@ -129,7 +129,9 @@ impl Session {
         let unwatched_positions = (script.get_positions().iter().map(|(position, _)| *position))
             .filter(|position| !guard.positions.contains(position));
         let lost_watches = self.worker.server.cluster.get_lost_watches();
-        let reason = if lost_watches.has_recent_loss(unwatched_positions, guard.refusal_time) {
+        let reason = if lost_watches.has_recent_loss(unwatched_positions, guard.refusal_time)
+            || (guard.refusal_time.is_none() && is_bug_planted("first_exec_finds_lost_watch"))
+        {
             record_probe("server.lost_watch_refused");
             "a connection that watched one of the keys was lost"
         } else if guard.positions.is_empty() && self.may_resend_after_crash() {
@@ -148,7 +150,8 @@ impl Session {
             return false;
         }
         // A node that was declared failed has closed all of its connections.
-        let recovery_time = cluster.get_incarnation().get_start_time();
+        let recovery_time = (cluster.get_incarnation().get_start_time())
+            .filter(|_| !is_bug_planted("own_failure_loses_no_watch"));
         cluster.get_client_support().get_failure_time().max(recovery_time).is_some_and(|time| {
             // On the direct port, the client already has connections to the next owner.
             let may_have_reconnected = self.proxy.is_none()

@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use tierkv_cluster::{Cluster, SlotHealth};
 use tierkv_commands::{Arguments, Protocol, ReplyWriter};
 use tierkv_format::{SLOT_COUNT, get_slot};
+use tierkv_runtime::instrument::is_bug_planted;
 
 use super::library::Library;
 use super::{HandlerResult, Session, get_keyword, refuse_subcommand};
@@ -20,7 +21,9 @@ impl Session {
         let (cluster, subcommand) = (&self.worker.server.cluster, get_keyword(arguments, 1));
         let writer = &mut self.replies.get_writer(self.protocol);
         let get_view = || match self.port {
-            Port::Shard => View::for_shard(&self.worker.server.config.shard_address),
+            Port::Shard if !is_bug_planted("shard_port_lists_owners") => {
+                View::for_shard(&self.worker.server.config.shard_address)
+            }
             _ => View::for_cluster(cluster),
         };
         match (&*subcommand, arguments.len()) {

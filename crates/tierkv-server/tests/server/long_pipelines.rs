@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use tierkv_runtime::instrument::plant_bug;
 use tierkv_server::{Port, ServerConfig};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::time::{sleep, timeout};
@@ -37,6 +38,13 @@ async fn expired_write_does_not_close_the_connection_inside_its_pipeline() {
         node.backend.set_client_faults([]);
         sleep(Duration::from_secs(20)).await;
         assert_eq!(client.call("SET key 1").await, "+OK", "{port:?}, {pause_ms} ms");
+        let reads = Vec::from_iter((0..PART_LENGTH).map(|key| format!("GET {key}")));
+        for (key, value) in client.run_pipeline(&reads).await.iter().enumerate() {
+            let key_replies = replies.iter().skip(key).step_by(PART_LENGTH);
+            let max_sum = key_replies.filter(|reply| reply.starts_with("-INDETERMINATE")).count();
+            let sum = if value == "$null" { 0 } else { value[1..].parse().unwrap() };
+            assert!(sum <= max_sum, "{port:?}, {pause_ms} ms: a refused INCR of {key} applied");
+        }
     }
 }
 
@@ -111,5 +119,63 @@ async fn client_that_keeps_sending_can_write_again_after_an_expired_write() {
             while read_line().await != "+OK" {}
         };
         assert!(timeout(Duration::from_secs(12), receive).await.is_ok(), "{port:?}");
+    }
+}
+
+/// Abandons a backlog whose writes expire in an outage. Its last parts arrive after the store has returned
+/// and another client has deleted the key. Returns that key once the connection takes writes again.
+async fn read_key_after_abandoned_backlog(port: Port) -> String {
+    let [node] = Deployment::default().start_nodes().await;
+    let (mut client, mut other) = (node.connect_to_port(port), node.connect());
+    let write = format!("SET key {:05000}", 0);
+    node.cut_off_store();
+    // `WAIT` delays the writes behind it until the first has timed out, so they expire.
+    let mut backlog = vec!["SET a 1", "WAIT 1 0", &write, &write];
+    client.send(&backlog).await;
+    sleep(ServerConfig::default().write_timeout.get() + Duration::from_millis(200)).await;
+    node.backend.set_client_faults([]);
+    let send_remainder = async {
+        for _ in 0..12 {
+            client.send(&[&write]).await;
+            backlog.push(&write);
+            sleep(Duration::from_millis(200)).await;
+        }
+    };
+    let (reply, ()) = tokio::join!(other.call("DEL key"), send_remainder);
+    assert!(reply.starts_with(':'), "{port:?}: {reply}");
+    sleep(Duration::from_secs(5)).await;
+    client.receive_replies(backlog.len()).await;
+    assert_eq!(client.call("SET b 1").await, "+OK", "{port:?}");
+    other.call("EXISTS key").await
+}
+
+#[tokio::test(start_paused = true)]
+async fn reopened_write_gate_applies_no_write_of_the_abandoned_backlog() {
+    for port in PORTS {
+        for (bug, expected) in [(None, ":0"), (Some("write_gate_reopens_inside_backlog"), ":1")] {
+            plant_bug(bug);
+            assert_eq!(read_key_after_abandoned_backlog(port).await, expected, "{port:?}, {bug:?}");
+        }
+    }
+}
+
+/// The backlog's last part and the close arrive after the gate has reopened, and after a delete.
+#[tokio::test(start_paused = true)]
+async fn rest_of_an_abandoned_backlog_is_refused_after_the_write_gate_reopens() {
+    for (port, is_abandoned) in PORTS.into_iter().flat_map(|port| [(port, true), (port, false)]) {
+        let [node] = Deployment::default().start_nodes().await;
+        let (mut client, write) = (node.connect_to_port(port), format!("SET key {:05000}", 0));
+        node.cut_off_store();
+        client.send(&["SET a 1", "WAIT 1 0", &write, &write]).await;
+        assert!(client.receive_replies(4).await[3].contains("did not start"), "{port:?}");
+        node.backend.set_client_faults([]);
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(node.connect().call("DEL key").await, ":0", "{port:?}");
+        client.send(&[&write; 20]).await;
+        sleep(Duration::from_millis(100)).await;
+        let _open_client = (!is_abandoned).then_some(client);
+        sleep(Duration::from_secs(5)).await;
+        let expected = if is_abandoned { ":0" } else { ":1" };
+        assert_eq!(node.connect().call("EXISTS key").await, expected, "{port:?}");
     }
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tierkv_runtime::instrument::plant_bug;
 use tierkv_server::{Port, ServerConfig, Users};
 use tokio::time::sleep;
 
@@ -202,6 +203,33 @@ async fn cluster_client_of_redis_py_7_is_refused_once_after_a_crash() {
         let version = format!("CLIENT SETINFO LIB-VER {version}.0");
         let commands = ["CLIENT SETINFO LIB-NAME redis-py", &version];
         let mut client = connect_with(owner, Port::Cluster, &commands).await;
+        for expected in [first_reply, COMMITTED] {
+            check_transaction(&mut client, &key, expected).await;
+        }
+    }
+}
+
+/// The node has seen no crash of a peer, but has closed its own connections.
+#[tokio::test(start_paused = true)]
+async fn node_that_was_declared_failed_refuses_the_first_transaction_of_redis_py_7() {
+    let deployment = Deployment::default();
+    let [node, others @ ..] = deployment.start_nodes::<3>().await;
+    let key = node.find_owned_key();
+    let addresses = others.each_ref().map(|other| other.peer_address);
+    deployment.network.partition(&[node.peer_address], &addresses);
+    wait_until(|| others.iter().any(|other| is_owner(other, &key))).await;
+    deployment.network.heal();
+    sleep(Duration::from_secs(60)).await;
+    wait_until(|| is_owner(&node, &key) && !others.iter().any(|other| is_owner(other, &key))).await;
+    for (bug, version, first_reply) in [
+        (Some("own_failure_loses_no_watch"), 7, COMMITTED),
+        (None, 8, COMMITTED),
+        (None, 7, "-NOWATCH"),
+    ] {
+        plant_bug(bug);
+        let version = format!("CLIENT SETINFO LIB-VER {version}.0");
+        let commands = ["CLIENT SETINFO LIB-NAME redis-py", &version];
+        let mut client = connect_with(&node, Port::Cluster, &commands).await;
         for expected in [first_reply, COMMITTED] {
             check_transaction(&mut client, &key, expected).await;
         }

@@ -63,6 +63,7 @@ define_tests! {
     embed_no_rewrite: Reachability, [DamagedUploads];
     evaluate_committed_only: History, [];
     fill_during_ingest: History, [];
+    first_exec_finds_lost_watch: Reply, [];
     flushed_after_one_manifest: Reachability, [];
     gc_pending: Reachability, [AmbiguousWrites, DelayedReplies];
     gc_unpublished: Reachability, [];

@@ -19,8 +19,8 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use tierkv_bench::statistics::add_count;
 use tierkv_bench::topology::TopologyWatcher;
-use tierkv_history::Event;
 use tierkv_history::expiring_row::RowEvent;
+use tierkv_history::{Event, WatchOracle};
 use tierkv_testkit::client::{Client, Credentials, Reply};
 use tierkv_testkit::ports::{get_proxy_address, get_shard_address};
 
@@ -64,6 +64,7 @@ pub struct Recorder {
     /// Replies that contradict the interface whatever the history is.
     pub protocol_errors: Mutex<Vec<String>>,
     misreads: Misreads,
+    watch_oracle: Mutex<WatchOracle>,
     /// The `CORRUPT` replies that `misreads` does not explain.
     pub corrupt_replies: Mutex<Vec<String>>,
 }
@@ -109,6 +110,7 @@ impl Recorder {
             counts: Mutex::default(),
             protocol_errors: Mutex::default(),
             misreads: target.store.as_ref().map(|store| store.misreads.clone()).unwrap_or_default(),
+            watch_oracle: Mutex::default(),
             corrupt_replies: Mutex::default(),
         })
     }

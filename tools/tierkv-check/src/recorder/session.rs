@@ -225,7 +225,14 @@ impl Recorder {
             "ERASED" => Outcome::Completed(Response::Erased),
             "NOPERM" if step.operation == Operation::Unblock => Outcome::Refused,
             "INDETERMINATE" => Outcome::Indeterminate,
-            "NOWATCH" if step.commands.len() > 1 => Outcome::Refused,
+            // No connection of the recorder is declared, so only W11 applies.
+            "NOWATCH"
+                if step.commands.len() > 1
+                    && step.operation != Operation::Read
+                    && self.watch_oracle.lock().may_have_lost_watch(&step.key.name, start_us) =>
+            {
+                Outcome::Refused
+            }
             // The recorder never reuses a request ID for another request.
             "EXPIREDID" if step.request_id.is_some() && message.contains("already ran") => {
                 // The earlier attempt may have got ERASED, so with blocks this proves no write.

@@ -177,6 +177,7 @@ fn send_pipeline(session: &mut Session<'_>, owner: SocketAddr, key: &Key) {
 }
 
 fn compare_and_swap(session: &mut Session<'_>, owner: SocketAddr, key: &Key) {
+    session.recorder.watch_oracle.lock().start_watch(&key.name);
     let watch = super::create_command(&[b"WATCH", key.name.as_bytes()]);
     if let [(Reply::Simple(_), _)] = &session.exchange(owner, key.slot, &[&watch]).replies[..]
         && let read = session.execute_steps(owner, &[key.create_step(Operation::Read, false)])
@@ -184,10 +185,11 @@ fn compare_and_swap(session: &mut Session<'_>, owner: SocketAddr, key: &Key) {
     {
         let operation =
             Operation::CompareAndSwap { expected, value: session.recorder.allocate_id() };
-        if matches!(
-            session.execute_steps(owner, &[key.create_step(operation, false)])[0].outcome,
-            Outcome::Completed(_)
-        ) {
+        let event = session.execute_steps(owner, &[key.create_step(operation, false)]).remove(0);
+        if event.outcome == Outcome::Completed(Response::Flag(true)) {
+            session.recorder.watch_oracle.lock().record_commit(&key.name, event.end_us);
+        }
+        if matches!(event.outcome, Outcome::Completed(_)) {
             return;
         }
     }

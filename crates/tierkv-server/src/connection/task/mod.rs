@@ -10,7 +10,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use tierkv_runtime::Reservation;
-use tierkv_runtime::instrument::record_probe;
+use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, timeout};
 
@@ -60,7 +60,8 @@ impl<T: Transport> Connection<T> {
     ) -> Self {
         let mut session = Session::new(worker.clone(), peer_address.into(), connect_time);
         session.port = port;
-        if port != Port::Cluster {
+        if port != Port::Cluster && !(port == Port::Shard && is_bug_planted("shard_port_redirects"))
+        {
             session.enable_proxy();
         }
         Self {

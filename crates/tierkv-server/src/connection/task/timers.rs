@@ -6,7 +6,7 @@ use std::task::{Context, Waker};
 use std::time::Duration;
 
 use tierkv_cluster::Incarnation;
-use tierkv_runtime::instrument::record_probe;
+use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::time::{Instant, Sleep, sleep_until};
 use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
 
@@ -326,6 +326,7 @@ impl<T: Transport> Connection<T> {
             return true;
         }
         let has_backlog_ended = match may_interrupt {
+            true if is_bug_planted("write_gate_reopens_inside_backlog") => true,
             true if is_idle && schedule.now < deadline => schedule.check_deadline(idle_time),
             true if self.output.has_unsent_bytes() => false,
             _ => {

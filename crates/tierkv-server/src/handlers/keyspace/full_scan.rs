@@ -8,6 +8,7 @@ use tierkv_commands::{
     CommandError, CommandId, MAX_REPLY_BYTES, Protocol, ReplyWriter, ScanOptions,
 };
 use tierkv_format::Record;
+use tierkv_runtime::instrument::is_bug_planted;
 use tokio::time::{Instant, timeout};
 
 use super::page::{PageRequest, read_owned_page};
@@ -54,7 +55,10 @@ pub(super) async fn scan_single_node(worker: Arc<Worker>, query: Query) -> Opera
     let (deadline, mut guards) =
         (Instant::now() + worker.server.config.hold_timeout.get(), Vec::new());
     for namespace in 0..worker.server.slot_map.get_namespace_count() {
-        guards.push(find_local_namespace(&worker, namespace, deadline).await?);
+        match find_local_namespace(&worker, namespace, deadline).await {
+            Err(_) if is_bug_planted("direct_count_skips_namespace") => {}
+            result => guards.push(result?),
+        }
     }
     scan_namespaces(&worker, &guards, MAX_SCANNED_BYTES, query).await
 }

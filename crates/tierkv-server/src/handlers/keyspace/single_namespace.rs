@@ -2,12 +2,13 @@
 //!
 //! The cursor is only a position, so any node can continue a scan, and no key is listed twice.
 
-use tierkv_cluster::NamespaceGuard;
+use tierkv_cluster::{NamespaceGuard, Route};
 use tierkv_commands::scan_cursor::{decode_cursor, encode_cursor};
 use tierkv_commands::{
     Arguments, CommandId, Protocol, ReplyWriter, ScanOptions, write_scan_header,
 };
 use tierkv_format::{Position, Record};
+use tierkv_runtime::instrument::is_bug_planted;
 
 use super::full_scan::{MAX_SCANNED_BYTES, Query, scan_namespaces};
 use super::page::{PageRequest, read_owned_page};
@@ -69,9 +70,20 @@ async fn scan_page(
 ) -> OperationResult {
     let request = PageRequest { start, byte_limit: get_page_bytes(&options) };
     let render = move |records: &[Record]| render_keys(records, &options, protocol);
-    let (keys, next) = read_owned_page(worker, guard, request, render).await?;
+    let (keys, next) = match read_owned_page(worker, guard, request, render).await {
+        Err(_) if is_bug_planted("scan_skips_failed_page") => Default::default(),
+        Ok((keys, _)) if is_bug_planted("scan_reads_one_page_per_namespace") => (keys, None),
+        result => result?,
+    };
     let positions = worker.server.slot_map.get_positions(guard.get_namespace().get_id());
     let next = next.or(positions.end().checked_add(1));
+    let is_next_namespace_local =
+        || matches!(worker.routes.get_route(guard.get_namespace().get_id() + 1), Route::Local(_));
+    let next = next.filter(|next| {
+        !is_bug_planted("scan_ends_at_other_owner")
+            || positions.contains(next)
+            || is_next_namespace_local()
+    });
     let (cursor, mut reply) = (next.map_or(0, encode_cursor), Vec::new());
     write_scan_header(&mut ReplyWriter::new(&mut reply, protocol), cursor, keys.key_count);
     reply.extend_from_slice(&keys.elements);
