@@ -268,6 +268,7 @@ impl BatchRunner {
                     if arrivals.needs_probe(start_time) {
                         arrivals.record_probe(transport.probe_socket(), start_time);
                     }
+                    arrivals.record_data_commands(start_time);
                     (batch, has_write) = (create_batch(arrivals.get_arrival()), true);
                 }
                 let load_count = session.replies.get_loading_write_count();
@@ -292,6 +293,7 @@ impl BatchRunner {
                 Next::Request(ref request) => {
                     if !has_read && request.command.kind == CommandKind::Read {
                         has_read = true;
+                        arrivals.record_data_commands(start_time);
                         self.worker.write_scheduler.record_reads(start_time);
                     }
                     if let Flow::Blocked = session.start_command(request, &cache_guard) {

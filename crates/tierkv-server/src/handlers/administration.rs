@@ -183,7 +183,7 @@ impl Session {
             (subcommand, _) => Err(refuse_subcommand(
                 "tierkv",
                 subcommand,
-                &["status", "drain", "hotkeys", "generation", "ingest", "warm"],
+                &["status", "drain", "hotkeys", "generation", "ingest", "warm", "unblock"],
             )),
         }
     }

@@ -136,3 +136,15 @@ async fn half_closed_client_rewrites_a_deleted_key_after_any_reply_or_a_minute()
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn first_reply_does_not_date_the_rest_of_a_pipeline_without_a_handshake() {
+    for port in PORTS {
+        let node = start_single_node(ServerConfig::default()).await;
+        node.connect().call("DEL key").await;
+        sleep(IDLE_TIME).await;
+        let mut client = node.connect_to_port(port);
+        client.call("GET key").await;
+        assert!(!is_key_restored(&node, client, &["SET key 1"]).await, "{port:?}");
+    }
+}
