@@ -194,7 +194,9 @@ mod tests {
         }
         assert_eq!(list_positions(times[0], 2), Some(vec![10, 2, 4]));
         assert_eq!(list_positions(times[1], 3), Some(vec![12, 14, 10]));
-        recent_batches.add_batch(1, 2, [2; 90].into(), Box::default(), Box::default());
+        // This leaves room for exactly one batch of two positions.
+        let positions = vec![2; (1000 - 4 * size_of::<VisibleBatch>()) / size_of::<Position>() - 2];
+        recent_batches.add_batch(1, 2, positions.into(), Box::default(), Box::default());
         assert_eq!(list_positions(times[0], 3), None);
         assert_eq!(list_positions(times[3], 3), Some(vec![12, 14]));
     }
