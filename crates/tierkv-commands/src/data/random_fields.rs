@@ -4,7 +4,7 @@ use rand::Rng;
 use tierkv_format::hash::HashEntry;
 use tierkv_format::{FormatError, RecordRef};
 
-use super::collections::{check_element_count, parse_random_count};
+use super::collections::parse_random_count;
 use super::get_hash;
 use crate::arguments::Arguments;
 use crate::error::CommandResult;
@@ -40,7 +40,6 @@ pub(crate) fn get_random_fields(
             has_values,
         );
     }
-    check_element_count(count, writer)?;
     // Access by index is linear in a small hash.
     let entries = hash.iter().collect::<Result<Vec<_>, _>>()?;
     let chosen = (0..count).map(|_| Ok(entries[generator.random_range(0..entries.len())]));

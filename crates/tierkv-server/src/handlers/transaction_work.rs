@@ -1,6 +1,6 @@
 //! Bounds the time for which one transaction occupies its thread, by the stored bytes that it processes.
 
-use tierkv_commands::{Arguments, Command, CommandId, MAX_PATTERN_BYTES};
+use tierkv_commands::{Arguments, Command, CommandId, MAX_PATTERN_BYTES, parse_integer};
 
 /// Copying this much takes about a second.
 pub(super) const MAX_WORK_BYTES: u64 = 4 << 30;
@@ -11,6 +11,8 @@ const FIELD_SCAN_FACTOR: u64 = 8;
 const COMBINATION_FACTOR: u64 = 32;
 /// The work of visiting all registers of a HyperLogLog, however short its encoding is.
 const SKETCH_WORK_BYTES: u64 = 128 << 10;
+/// The work of finding one member by its index.
+const RANDOM_CHOICE_WORK_BYTES: u64 = 4 << 10;
 
 /// Returns the work of `command` on a row of `row_bytes`, as a number of copied bytes.
 pub(super) fn estimate_work_bytes(
@@ -33,6 +35,13 @@ pub(super) fn estimate_work_bytes(
         // Each source is padded to the longest.
         BitOp => arguments.skip(3).len() as u64,
         PfCount | PfMerge => return arguments.skip(1).len() as u64 * SKETCH_WORK_BYTES,
+        HRandField | SRandMember | ZRandMember => {
+            let count = arguments.skip(2).iter().next().and_then(parse_integer).unwrap_or(1);
+            // A negative count allows repeats, so the row does not bound it.
+            let choice_count = count.min(row_bytes as i64).unsigned_abs();
+            let work_bytes = choice_count.saturating_mul(RANDOM_CHOICE_WORK_BYTES);
+            return work_bytes.min(MAX_WORK_BYTES);
+        }
         PfAdd => COMBINATION_FACTOR,
         // The others take time in proportion to their arguments, their reply or the members that they remove.
         _ if command.is_for_collections() => 0,

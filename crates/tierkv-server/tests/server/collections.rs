@@ -233,7 +233,7 @@ async fn refused_transaction_and_oversized_write_change_nothing() {
         ("LLEN {k}list", ":1"),
         ("LLEN {k}other", ":1"),
         (&repeat_operands("ZUNION 5000", "{k}", 0..5000), "-ERR the command would process more"),
-        ("ZRANDMEMBER {k} -9000000000", "-ERR reply exceeds"),
+        ("ZRANDMEMBER {k} -1000001", "-ERR the command"),
     ];
     client.check_pipeline(&steps).await;
 }

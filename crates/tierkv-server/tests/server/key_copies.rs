@@ -75,7 +75,7 @@ async fn field_expiry_request_ids_blocks_and_watches_apply_through_any_node() {
         sleep(Duration::from_secs(6)).await;
         let steps = [
             ("HRANDFIELD {k}2 -3 WITHVALUES", "*[$b $2 $b $2 $b $2]"),
-            ("HRANDFIELD {k}2 -9000000000", "-ERR reply exceeds"),
+            ("HRANDFIELD {k}2 -1000001", "-ERR the command"),
             ("RENAME {k}short k", "-ERR no such key"),
             ("RENAMENX {k}2 {k}short", ":1"),
             ("HGETALL {k}short", "*[$b $2]"),

@@ -18,6 +18,7 @@ async fn transaction_that_processes_too_many_bytes_is_refused_whole() {
         ("HSET row count 1 other 1", 100, "*[:0 :0", "$1"),
         ("HSET row count 2 other 2", 600, REFUSED, "$1"),
         ("HGET row count", 600, "*[$1 $1", "$1"),
+        ("HRANDFIELD row -600000", 2, REFUSED, "$1"),
         ("HSCAN row 0 MATCH absent", 600, REFUSED, "$1"),
         (&format!("HSCAN row 0 MATCH {}", "?".repeat(1000)), 20, REFUSED, "$1"),
     ] {
@@ -41,4 +42,14 @@ async fn repeat_of_a_refused_transaction_does_not_undo_a_delete() {
         assert_eq!(reply, "-ERR the transaction processes too much stored data; split it");
         client.check_pipeline(&[("HLEN row", expected_count), ("DEL row", expected_count)]).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn intersection_of_too_many_bytes_is_refused() {
+    let node = start_single_node(ServerConfig::default()).await;
+    let mut client = node.connect();
+    assert_eq!(client.call(&format!("SADD set {}", "v".repeat(4 << 20))).await, ":1");
+    let large_request = format!("SINTERCARD 1000{}", " set".repeat(1000));
+    let steps = [("SINTERCARD 2 set set", ":1"), (&*large_request, "-ERR the command")];
+    client.check_pipeline(&steps).await;
 }

@@ -8,7 +8,7 @@ use super::{ReadContext, get_collection, write_entries, write_entry_array};
 use crate::arguments::Arguments;
 use crate::command::Command;
 use crate::data::options::Keyword;
-use crate::data::{OldValue, WriteContext};
+use crate::data::{OldValue, WriteContext, check_input_length};
 use crate::error::{CommandError, CommandResult};
 use crate::reply::ReplyWriter;
 use crate::score::parse_score;
@@ -86,7 +86,10 @@ impl<'a> Combination<'a> {
         if kind == RecordKind::Set {
             combination.parse_options(command, options)?;
         }
+        let mut input_length = 0;
         for record in records {
+            input_length += record.map_or(0, RecordRef::get_value_length);
+            check_input_length(input_length)?;
             let set_kind = record.map(RecordRef::get_kind).filter(|kind| *kind == RecordKind::Set);
             let collection = get_collection(record, set_kind.unwrap_or(kind))?;
             combination.inputs.push(Input { collection, weight: 1.0 });

@@ -16,8 +16,8 @@ use crate::scan::{DEFAULT_ROW_SCAN_COUNT, ScanOptions, parse_cursor, write_scan_
 use crate::score::format_score;
 use crate::table::CommandId;
 
-/// The reply length of an empty bulk string.
-const MIN_ELEMENT_BYTES: usize = 6;
+/// Choosing this many members of a large collection takes about a second.
+const MAX_REPEATED_COUNT: usize = 1_000_000;
 
 fn list_distinct_members(members: Arguments<'_>) -> SmallVec<[&[u8]; 4]> {
     let mut members = SmallVec::from_iter(members.iter());
@@ -144,16 +144,10 @@ pub(crate) fn parse_random_count(
         return Err(CommandError::Syntax);
     } else if has_option && count > i64::MAX as usize / 2 {
         return Err(CommandError::Other("value is out of range"));
+    } else if may_repeat && count > MAX_REPEATED_COUNT {
+        return Err(CommandError::TooManyMembers(MAX_REPEATED_COUNT));
     }
     Ok((may_repeat, count, has_option))
-}
-
-/// Refuses a `count` of elements that would exceed the reply limit even if all were empty.
-pub(crate) fn check_element_count(count: usize, writer: &ReplyWriter<'_>) -> CommandResult {
-    if count > writer.get_max_reply_bytes() / MIN_ELEMENT_BYTES {
-        return Err(CommandError::ReplyTooLarge(writer.get_max_reply_bytes() as u32));
-    }
-    Ok(())
 }
 
 /// `SRANDMEMBER`, `ZRANDMEMBER`
@@ -177,7 +171,6 @@ pub(super) fn get_random_members(
         let entries = choose_entries(&collection, count, now_ms)?;
         return write_entry_array(writer, entries.into_iter().map(Ok), has_scores);
     }
-    check_element_count(count, writer)?;
     let mut generator = create_generator(now_ms);
     let entries = (0..count).map(|_| {
         let entry = collection.get_entry(generator.random_range(0..member_count))?;
