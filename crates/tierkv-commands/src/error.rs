@@ -48,7 +48,9 @@ pub enum CommandError {
     HashTooLarge,
     #[error("ERR collection exceeds maximum allowed size ({MAX_VALUE_BYTES} bytes)")]
     CollectionTooLarge,
-    #[error("ERR sorted sets, sets and lists are not enabled in this cluster's stored format")]
+    #[error(
+        "ERR sorted sets, sets and lists are not enabled in this cluster's stored format; run tierkv upgrade"
+    )]
     CollectionsDisabled,
     #[error("ERR at least 1 input key is needed for '{0}' command")]
     NoInputKey(&'static str),

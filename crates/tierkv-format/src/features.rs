@@ -37,10 +37,11 @@ impl Feature {
         Self::DeletionLedger,
         Self::BulkIngest,
         Self::EraseBlocks,
+        Self::Collections,
         Self::OpenMigrations,
     ];
     /// The features that this release reads, but that only tests enable.
-    pub const UNSTABLE: &[Self] = &[Self::Collections];
+    pub const UNSTABLE: &[Self] = &[];
 }
 
 /// The empty set is format version 1, and any other set is version 2.

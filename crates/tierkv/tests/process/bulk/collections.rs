@@ -229,6 +229,17 @@ fn cluster_without_the_feature_refuses_collections() {
         (Fixture::start_with_collections(), ObjectStore::start(StoreKind::StandIn));
     exported.run_export();
     run_to_success(&mut store.create_command(&["init", "--namespaces=3"]));
+    let mask = !(1 << tierkv_format::Feature::Collections as u32);
+    for (key, bytes) in store.read_all_objects() {
+        if let Ok(mut record) = tierkv_format::ClusterRecord::from_bytes(&bytes) {
+            record.features =
+                tierkv_format::FeatureSet::from_bits(record.features.to_bits() & mask);
+            store.write_object(&key, record.to_bytes());
+        } else if let Ok(mut manifest) = tierkv_format::Manifest::from_bytes(&bytes) {
+            manifest.feature_bits &= mask;
+            store.write_object(&key, manifest.to_bytes());
+        }
+    }
     let cluster = Cluster::start_on_store(store, 1, SMALL_SIZE_FLAGS.to_string());
     let (target, source) =
         (Fixture { cluster, directory: TempDir::new().unwrap() }, Valkey::start(&[]));
