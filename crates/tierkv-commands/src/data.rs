@@ -180,7 +180,12 @@ impl WriteContext<'_> {
 
     /// Stores the edited hash with the key's expiry time, or deletes the key if no field remains.
     fn update_hash(&mut self, old: &OldValue, mut editor: HashEditor<'_>) -> CommandResult {
-        let (key, update) = (self.arguments.get(1), editor.create_update()?);
+        let key = self.arguments.get(1);
+        // Building pages costs more than one copy, so it pays off only for a hash that changes often.
+        if editor.is_wide() && !self.keyspace.is_recently_written(key) {
+            editor.disable_paging();
+        }
+        let update = editor.create_update()?;
         if matches!(update, ValueUpdate::Removed) && !old.is_present() {
             return Ok(());
         }

@@ -28,6 +28,11 @@ pub trait Keyspace {
         true
     }
 
+    /// Returns whether `key`, which was read, has a write that is not flushed.
+    fn is_recently_written(&self, _key: &[u8]) -> bool {
+        true
+    }
+
     /// Returns the seed with which a new sorted set at `key` hashes its members.
     fn get_member_seed(&self, _key: &[u8]) -> u32 {
         0

@@ -183,6 +183,13 @@ impl<'a> Transaction<'a> {
             .map(|base_batch| Difference { base_batch, changes: 0..0, is_complete: true });
     }
 
+    /// Returns whether this request has written `key`, or may log its write as an edit.
+    pub fn has_unflushed_version(&self, key: Key<'_>) -> bool {
+        self.try_find_version(key).is_some_and(|index| {
+            self.versions[index].is_written || self.versions[index].difference.is_some()
+        })
+    }
+
     pub(crate) fn add_write(&mut self, record: Record) {
         self.set_version(Content::Record(record), true).difference = None;
     }

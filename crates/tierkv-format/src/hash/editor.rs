@@ -43,6 +43,7 @@ pub struct HashEditor<'a> {
     later_changes: BTreeMap<(u32, &'a [u8]), usize>,
     /// [`Self::encode`] has reordered the fields for another layout.
     is_layout_changed: bool,
+    is_paging_disabled: bool,
 }
 
 #[inline]
@@ -61,6 +62,7 @@ impl<'a> HashEditor<'a> {
             next_index: 0,
             later_changes: BTreeMap::new(),
             is_layout_changed: false,
+            is_paging_disabled: false,
         }
     }
 
@@ -133,14 +135,24 @@ impl<'a> HashEditor<'a> {
         })
     }
 
+    /// Returns whether the source is encoded, and long enough to be converted to pages.
+    #[inline]
+    pub fn is_wide(&self) -> bool {
+        self.source.entries.len() >= MIN_PAGED_BYTES
+    }
+
+    /// Keeps an encoded source encoded.
+    pub fn disable_paging(&mut self) {
+        self.is_paging_disabled = true;
+    }
+
     /// Returns `None` if the result of changing the indexed source should be encoded.
     fn create_patch(&self) -> Result<Option<PagedPatch>, FormatError> {
         let HashView { layout, pages, entries, .. } = self.source;
-        let is_encoding_cheap =
-            entries.len() < MIN_PAGED_BYTES || self.changes.len() > layout.field_count / 2;
+        let is_encoding_cheap = !self.is_wide() || self.changes.len() > layout.field_count / 2;
         let mut new_entries = self.changes.iter().filter_map(|change| change.entry);
         if layout.has_expiry
-            || (pages.is_none() && is_encoding_cheap)
+            || (pages.is_none() && (is_encoding_cheap || self.is_paging_disabled))
             || new_entries.any(|entry| entry.expiry_ms.is_some())
         {
             return Ok(None);

@@ -60,6 +60,10 @@ impl Keyspace for TransactionKeyspace<'_, '_> {
         self.transaction.features.contains(Feature::Collections)
     }
 
+    fn is_recently_written(&self, key: &[u8]) -> bool {
+        self.transaction.has_unflushed_version(self.hash_key(key))
+    }
+
     /// A position depends on the cluster's random `hash_seed`.
     fn get_member_seed(&self, key: &[u8]) -> u32 {
         (self.hash_key(key).position >> 1) as u32
