@@ -101,3 +101,10 @@ the encoded form back unless the hash has changed again. These were measured onl
 
 The batch copies records of up to 256 bytes into its buffer, and we assumed that a paged one is longer. A list of 65 one-byte elements is not, and was logged
 without its value. Reading the code found it; the random tests had no such small elements.
+
+## Finds of an independent model tester
+
+- Paging a wide hash at its first change made scattered single changes of 3,000 hashes 31% slower than 0.2.0, and raised an unrelated read's p99 from 7-10 ms to 25-29 ms (three runs on a busy machine).
+  A hash is now paged at its second change before a flush.
+- With 60 changing windows of 100,000 members on a node of 1 GiB, only 13 to 29 writes a second succeeded, because each flush makes the next change log the whole value again. This is open.
+- A transaction of random choices with large negative counts ran for 31 s. The count is now limited, and counts as work.
