@@ -29,6 +29,7 @@ Polling for completions, one send for each batch, and omitting syncs and discard
 
 - Reads are submitted 8 at a time.
 - A loop's tasks wait up to 2 ms while its connections have at least 8 SSD reads, and for a third of the time at most. The prototype had neither limit, and raised the reference workload's p99 from 2.8 to 3.1 ms.
-- A full RAM cache takes one SSD hit in 8, chosen by a hash of the position and the time. One with free space takes all.
+- Built and removed (`315554a1`): a full RAM cache took one SSD hit in 8. Hot rows that fit in RAM then stayed only on a smaller SSD cache, which evicted them.
+  In three of four runs of the outage scenario, 11 to 39 of about 49,000 reads of warmed rows failed.
 - A fill evicts inline only above 8 MiB of excess, not 256 KiB.
 - A sweep reads a segment's whole filter once its single pages have cost as much. Standbys' sweeps had read up to 40 pages for each fetch.

@@ -73,7 +73,7 @@ impl Namespace {
         })
     }
 
-    /// Offers the loaded row of `key` to RAM, and returns the result of `render` for it and the time of the
+    /// Caches the loaded row of `key`, and returns the result of `render` for it and the time of the
     /// read. Returns `None` if the read needs [`Self::resume_read`].
     #[inline]
     pub fn try_finish_read<T>(
@@ -87,9 +87,7 @@ impl Namespace {
             let kind = record.get_kind();
             (kind != RecordKind::Damaged && !record.has_expired_data(time.now_ms)).then(|| {
                 record_probe("engine.direct_read_finished");
-                if self.engine.get_row_cache().should_admit_ssd_row(key.position, time.now_ms) {
-                    self.rows.fill_row(runs, record);
-                }
+                self.rows.fill_row(runs, record);
                 render((kind != RecordKind::Tombstone).then_some(record), time.now_ms)
             })
         })

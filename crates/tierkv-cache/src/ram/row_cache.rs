@@ -12,7 +12,6 @@ use tierkv_format::{NamespaceId, Position, RecordRef, SlotMap};
 use tierkv_runtime::instrument::record_probe;
 use tierkv_runtime::{Env, Task, TaskClass, yield_if_due};
 use tokio::sync::Notify;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::reclaim::{Guard, Reclaimer};
 use super::row_index::{FillVersion, RowIndex};
@@ -26,8 +25,6 @@ const RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_INLINE_STEP_COUNT: usize = 16;
 /// Fills leave this much excess to the background task, so that a fetch's reply precedes its evictions.
 const MAX_DEFERRED_EVICTION_BYTES: usize = 8 << 20;
-/// A full cache takes one of this many rows that were read from the SSD.
-const SSD_ROWS_PER_FILL: u64 = 8;
 /// Fills stop while this much, or an eighth of the capacity, is removed but not freed.
 const MIN_RECLAIM_BACKLOG_BYTES: usize = 32 << 20;
 
@@ -284,14 +281,6 @@ impl RowCache {
     /// Like [`Self::is_hot`], but false if the published version is not `record`.
     pub fn is_hot_version(&self, guard: &Guard<'_>, record: RecordRef<'_>) -> bool {
         self.has_reused_row(guard, record.get_position(), |cached| cached == record)
-    }
-
-    /// Returns whether a row that was read from the SSD at `now_ms` is worth a fill and an eviction. Most
-    /// are not read again in time, and one that is read often is soon chosen.
-    #[inline]
-    pub fn should_admit_ssd_row(&self, position: Position, now_ms: u64) -> bool {
-        !self.state.usage.is_nearly_full()
-            || xxh3_64_with_seed(&position.to_le_bytes(), now_ms).is_multiple_of(SSD_ROWS_PER_FILL)
     }
 
     /// Caches a copy of `record`, which was loaded from the sorted runs of `version`, if there is room.

@@ -69,12 +69,6 @@ impl CacheUsage {
         (row_bytes + table_bytes).saturating_sub(self.capacity_bytes.load(Relaxed)).min(row_bytes)
     }
 
-    #[inline]
-    pub fn is_nearly_full(&self) -> bool {
-        let [row_bytes, _, table_bytes] = self.totals.each_ref().map(|total| total.load(Relaxed));
-        row_bytes + table_bytes >= self.capacity_bytes.load(Relaxed) / 16 * 15
-    }
-
     /// Returns whether the rows on probation have their tenth of the memory.
     pub fn is_probation_full(&self) -> bool {
         self.totals[1].load(Relaxed) * 10 >= self.totals[0].load(Relaxed)

@@ -66,25 +66,3 @@ async fn compaction_waits_for_a_stalled_disk_unless_writers_would_wait() {
     flush_runs(12).await;
     assert!(count_steps() > 0);
 }
-
-#[tokio::test(start_paused = true)]
-async fn full_ram_cache_takes_few_ssd_rows_but_soon_one_that_is_read_often() {
-    let keys = Vec::from_iter((0..ROW_COUNT).map(|row| row.to_string()));
-    let node = start_node_with_rows(&keys, &"v".repeat(200)).await;
-    let count_fills = || node.engine.get_row_cache().get_statistics().inserts_total;
-    let count_ssd_hits = || node.engine.get_tree_context().disk_cache.get_statistics().hits_total;
-    let (mut client, initial_fill_count) = (node.connect(), count_fills());
-    let mut read_row = async |key: &str| {
-        assert_eq!(client.call(&format!("STRLEN {key}")).await, ":200");
-        sleep(Duration::from_millis(1)).await;
-    };
-    for key in &keys {
-        read_row(key).await;
-    }
-    let (fill_count, initial_hit_count) = (count_fills() - initial_fill_count, count_ssd_hits());
-    assert!((300..1500).contains(&fill_count), "{fill_count}");
-    for _ in 0..200 {
-        read_row("0").await;
-    }
-    assert!(count_ssd_hits() - initial_hit_count < 60);
-}

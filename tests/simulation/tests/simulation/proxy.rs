@@ -19,6 +19,8 @@ use crate::stage::{SECOND, Stage, check_rule, check_scenario, create_parameters}
 async fn connect_to_entry_node(stage: &Stage) -> Connection {
     let stream = stage.world.get_process(stage.others[0]).connect_to_port(Port::Proxy, 0);
     let mut connection = Connection::new(stream.unwrap());
+    // Without a handshake, A8 would hold the next write, which hides a defect in the other rules.
+    run_pipeline(&mut connection, &["PING"]).await;
     assert_eq!(run_pipeline(&mut connection, &["EXISTS key"]).await, [Some(Reply::Integer(0))]);
     connection
 }
