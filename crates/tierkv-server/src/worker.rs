@@ -226,7 +226,9 @@ impl Worker {
             WriteError::Indeterminate => {
                 Failure::Indeterminate("ownership was lost during the commit")
             }
-            WriteError::MissingWatch => Failure::NoWatch("the transaction may have lost its WATCH"),
+            WriteError::MissingWatch => {
+                Failure::NoWatch("this connection is declared to watch, but has no WATCH")
+            }
             WriteError::UsedId => Failure::UsedId,
             WriteError::ExpiredId => Failure::ExpiredId,
             WriteError::Source(error) if error != tierkv_engine::SourceError::FutureTime => {

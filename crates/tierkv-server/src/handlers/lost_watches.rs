@@ -72,7 +72,7 @@ impl WatchGuard {
 }
 
 impl Session {
-    fn is_watch_required(&self) -> bool {
+    pub(super) fn is_watch_required(&self) -> bool {
         self.watch_guard.has_declared_name
             || self.user.as_ref().is_some_and(|user| user.require_watch)
     }

@@ -137,9 +137,11 @@ impl Session {
                 routing => matches!(routing, Some(Routing::Refused(Failure::Redirect(_)))),
             };
         let mut transaction = self.transaction.take().expect("a transaction is open");
-        let missing_watch = self.find_missing_watch(&transaction.script);
+        let mut missing_watch = self.find_missing_watch(&transaction.script);
         // A library may have resent a transaction that has committed. Its request record then answers.
-        transaction.script.is_lookup_only |= missing_watch.is_some();
+        if transaction.script.once.is_some() && self.is_watch_required() {
+            transaction.script.is_lookup_only |= missing_watch.take().is_some();
+        }
         for watch in self.take_watches() {
             transaction.add_slot(watch.get_slot());
             transaction.script.watches.push(watch);
@@ -148,7 +150,7 @@ impl Session {
             return Err(Refusal::Fixed(
                 "EXECABORT Transaction discarded because of previous errors.",
             ));
-        } else if let Some(reason) = missing_watch.filter(|_| transaction.script.once.is_none()) {
+        } else if let Some(reason) = missing_watch {
             self.replies.push_failure(CommandLabel::new(request, None), Failure::NoWatch(reason));
             return Ok(Flow::Started);
         } else if self.proxy.is_some()
