@@ -33,3 +33,26 @@ Polling for completions, one send for each batch, and omitting syncs and discard
   In three of four runs of the outage scenario, 11 to 39 of about 49,000 reads of warmed rows failed.
 - A fill evicts inline only above 8 MiB of excess, not 256 KiB.
 - A sweep reads a segment's whole filter once its single pages have cost as much. Standbys' sweeps had read up to 40 pages for each fetch.
+
+## Result
+
+Each change by itself, on an idle machine with 32 AMD EPYC cores. The variants took turns of 370 ms within one run. Each has only about 260 wide fetches, so the table gives p50 and p90, in ms.
+
+| Variant | Wide fetches, steady | During a backfill | 460,000 operations/s on six cores |
+|---|---|---|---|
+| None, with the submission thread | 1.60, 2.57 | 1.93, 3.67 | 1.91, 6.9 |
+| Submit every 8 reads | 1.50, 2.17 | 1.94, 3.45 | 2.33, 7.1 |
+| Tasks wait for a fetch | 1.47, 1.88 | 1.65, 2.37 | 1.66, 4.2 |
+| One SSD hit in 8 fills RAM | 1.51, 2.36 | 1.93, 3.61 | 2.05, 18.7 |
+| Later inline eviction | 1.53, 2.21 | 2.11, 3.72 | 2.34, 10.6 |
+| Those four | 1.31, 2.09 | 1.56, 2.43 | 1.83, 6.5 |
+| Cache I/O waits for fetches; not merged | 1.54, 2.36 | 1.84, 3.34 | 2.02, 6.4 |
+| None, and the event loop submits its own reads | 1.44, 1.76 | 1.70, 2.44 | 1.12, 9.2 |
+
+Only the tasks' wait gains everywhere. Later eviction shows no clear gain, and smaller submissions lose at the high rate.
+
+We had guessed that the [submission thread](disk-stalls.md#submission) costs about 3% of the CPU time and little latency. It costs more than any change here gains at the high rate.
+In one separate run each, the four changes with the thread had a p50 of 1.76 ms, a p99 of 13.0 ms and a write p99 of 224 ms on 4.94 cores. With neither, those were 0.84, 4.4 and 198 ms on 4.69 cores.
+The first also made 4.3 SSD reads for each fetch instead of 3.6, probably because a sampled RAM cache warms more slowly.
+
+Not tried: submitting on the loop while reads complete promptly, and on the thread otherwise; and AIO, whose completions do not wake the thread as those of io_uring do.
