@@ -6,6 +6,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 |---|---|---|
 | open |  | [Damage to both records of an `ERASE` refuses writes, and its repair ends the block](damaged-erase-index-refuses-writes.md) |
 | open |  | [Forwarded commands take a node over `client_buffer_limit`](forwarded-commands-exceed-client-buffers.md) |
+| open |  | [With `extra_cache_dirs`, the cache can take every file descriptor](extra-cache-directories-use-all-descriptors.md) |
 | open |  | [`configure` does not wait for the first node of a stopped cluster](configure-races-first-start.md) |
 | open | K18 | [A node that lacks CPU time fails pipelined writes instead of slowing them](writes-fail-without-cpu-time.md) |
 | open | K19 | [A failover takes over 2 s with 480 namespaces on three nodes and a link of 1 Gbit/s](slow-failover-with-many-namespaces.md) |
