@@ -181,4 +181,5 @@ def test_the_package_does_not_repeat_a_transaction_of_a_declared_user(
         with pytest.raises(redis.ResponseError, match="NOWATCH"):
             client.execute_transaction([("INCR", "key"), ("INCR", "key")])
         assert client.incrby("key") == 1
-    assert cluster.count_calls("multi") == 1
+    # The entry node and the owner each count the one attempt.
+    assert cluster.count_calls("multi") == 2

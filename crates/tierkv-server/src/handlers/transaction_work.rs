@@ -40,7 +40,9 @@ pub(super) fn estimate_work_bytes(
             // A negative count allows repeats, so the row does not bound it.
             let choice_count = count.min(row_bytes as i64).unsigned_abs();
             let work_bytes = choice_count.saturating_mul(RANDOM_CHOICE_WORK_BYTES);
-            return work_bytes.min(MAX_WORK_BYTES);
+            // The command itself refuses a negative count of this size, without any work.
+            let is_refused = count < 0 && work_bytes > MAX_WORK_BYTES;
+            return if is_refused { 0 } else { work_bytes.min(MAX_WORK_BYTES) };
         }
         PfAdd => COMBINATION_FACTOR,
         // The others take time in proportion to their arguments, their reply or the members that they remove.
