@@ -60,4 +60,5 @@ pub use statistics::ClusterStatistics;
 pub use status::{ClusterStatus, NamespaceStatus, NodeInfo, SlotRange, Topology};
 pub use transport::{
     MemoryNetwork, Network, NetworkFaults, PeerStream, SlownessMetrics, Socket, UdpNetwork,
+    seed_random_generator,
 };

@@ -1,7 +1,10 @@
 //! The identities, keys and streams that peer links need from the cluster layer.
 
+use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+
+use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::member::{Member, STATE_CHANGE_BITS};
 use super::state::Membership;
@@ -67,10 +70,14 @@ impl LinkSupport<'_> {
         self.find_process(identity).is_some()
     }
 
-    /// Returns the seed of the links' key pair, if this node has the secret of `key_version`.
-    pub fn derive_key_seed(self, key_version: u8) -> Option<[u8; 32]> {
-        let key = self.0.transport.get_codec().get_key(i32::from(key_version).try_into().ok()?)?;
-        Some(blake3::derive_key("tierkv peer link key pair", key))
+    /// Fails unless this node has the secret of `key_version`.
+    pub fn get_tls_configs(self, key_version: u8) -> io::Result<(TlsConnector, TlsAcceptor)> {
+        let transport = &self.0.transport;
+        let version = i32::from(key_version).try_into().ok();
+        let key = version.and_then(|version| transport.get_codec().get_key(version));
+        transport
+            .tls_configs
+            .get_configs(key.map(|key| blake3::derive_key("tierkv peer link key pair", key)))
     }
 
     fn create_link_peer(self, member: &Member) -> LinkPeer {

@@ -7,6 +7,7 @@ mod endpoint;
 mod message;
 mod network;
 mod rpc;
+mod tls;
 
 pub(crate) use self::admission::AdmissionDecision;
 pub(crate) use self::client_message::{ClearToken, ClientRequest, RequestKind};
@@ -20,3 +21,5 @@ pub(crate) use self::message::{
 };
 pub use self::network::{MemoryNetwork, Network, NetworkFaults, PeerStream, Socket, UdpNetwork};
 pub(crate) use self::rpc::{Attempts, Transport};
+pub(crate) use self::tls::TlsConfigs;
+pub use self::tls::seed_random_generator;

@@ -41,6 +41,7 @@ impl Attempts {
 pub(crate) struct Transport {
     network: Arc<dyn Network>,
     socket: Arc<dyn Socket>,
+    pub tls_configs: super::TlsConfigs,
     codec: Codec,
     admission: Mutex<Admission>,
     heartbeat_interval: LiveSetting<Duration>,
@@ -75,6 +76,7 @@ impl Transport {
             socket: network.get_peer_socket(),
             network,
             codec: Codec::new(node.engine.get_cluster_record()),
+            tls_configs: Default::default(),
             admission: Mutex::default(),
             heartbeat_interval: node.config.heartbeat_interval.clone(),
             missing_key: Notify::new(),

@@ -66,8 +66,7 @@ async fn authenticate_link(
     mut stream: PeerStream,
 ) -> io::Result<(FrameReader, FrameWriter, Hello, String)> {
     let (support, key_version) = (server.cluster.get_link_support(), stream.read_u8().await?);
-    let (_, acceptor) =
-        server.links.tls_configs.get_configs(support.derive_key_seed(key_version))?;
+    let (_, acceptor) = support.get_tls_configs(key_version)?;
     let (mut reader, writer) = split_stream(acceptor.accept(stream).await?);
     let hello: Hello = reader.read_frame().await?;
     match support.find_process(hello.sender) {

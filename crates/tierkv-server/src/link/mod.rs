@@ -10,7 +10,6 @@ mod message;
 mod outbound;
 mod table;
 mod timer;
-mod tls;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -26,7 +25,6 @@ pub(crate) use self::message::{
 };
 pub(crate) use self::outbound::{Link, LinkError};
 pub(crate) use self::table::LinkTable;
-pub(crate) use self::tls::seed_random_generator;
 
 /// Whether a link's commands may still start. The lock is held while they do.
 pub(crate) type LinkFence = Arc<Mutex<bool>>;
@@ -37,7 +35,6 @@ pub(crate) struct LinkState {
     epochs: Box<[AtomicU64]>,
     /// By link ID.
     inbound_fences: Mutex<BTreeMap<u64, LinkFence>>,
-    tls_configs: tls::TlsConfigs,
 }
 
 impl LinkState {
@@ -45,7 +42,6 @@ impl LinkState {
         Self {
             epochs: (0..namespace_count).map(|_| AtomicU64::new(0)).collect(),
             inbound_fences: Mutex::default(),
-            tls_configs: tls::TlsConfigs::default(),
         }
     }
 

@@ -218,8 +218,7 @@ async fn connect_link(
     peer: LinkPeer,
 ) -> io::Result<(FrameReader, FrameWriter, OffsetEstimator)> {
     let support = server.cluster.get_link_support();
-    let (connector, _) =
-        server.links.tls_configs.get_configs(support.derive_key_seed(peer.key_version))?;
+    let (connector, _) = support.get_tls_configs(peer.key_version)?;
     let mut stream = support.get_network().connect_stream(peer.address).await?;
     stream.write_u8(peer.key_version).await?;
     let (mut reader, mut writer) =

@@ -126,7 +126,7 @@ pub struct RunningNetwork {
 impl Listeners {
     pub fn bind(mut config: NetworkConfig, users: &Users) -> Result<Self, NetworkError> {
         config.check_exposure(users)?;
-        crate::link::seed_random_generator();
+        tierkv_cluster::seed_random_generator();
         let tls_acceptor = config
             .tls
             .as_ref()

@@ -25,7 +25,7 @@ const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x
 
 /// By key seed. A cluster has at most two.
 #[derive(Default)]
-pub(super) struct TlsConfigs(Mutex<BTreeMap<[u8; 32], (TlsConnector, TlsAcceptor)>>);
+pub(crate) struct TlsConfigs(Mutex<BTreeMap<[u8; 32], (TlsConnector, TlsAcceptor)>>);
 
 impl TlsConfigs {
     pub fn get_configs(&self, seed: Option<[u8; 32]>) -> io::Result<(TlsConnector, TlsAcceptor)> {
@@ -40,7 +40,7 @@ impl TlsConfigs {
 }
 
 /// The first use of the generator collects entropy, which must not stall an event loop.
-pub(crate) fn seed_random_generator() {
+pub fn seed_random_generator() {
     // After a failure here, each handshake reports its own.
     let _ = aws_lc_rs::default_provider().secure_random.fill(&mut [0]);
 }
