@@ -10,7 +10,7 @@ import pytest
 import redis
 
 import tierkv
-from tierkv import pipeline_pool
+from tierkv import entry_connections
 from tierkv.pipeline_pool import PipelinePool
 
 pytestmark = pytest.mark.anyio
@@ -370,13 +370,14 @@ async def test_a_refused_handshake_is_no_result_of_a_submit(
     url: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     errors = [redis.ResponseError("NOPROTO unsupported protocol version")]
+    initialize_connection = entry_connections._initialize_connection
 
-    async def refuse_first_handshake(connection: Any) -> None:
+    async def refuse_first_handshake(connection: Any) -> dict[str, str]:
         if errors:
             raise errors.pop()
-        await connection.on_connect()
+        return await initialize_connection(connection)
 
-    monkeypatch.setattr(pipeline_pool, "_initialize_connection", refuse_first_handshake)
+    monkeypatch.setattr(entry_connections, "_initialize_connection", refuse_first_handshake)
     async with tierkv.AsyncClient(url) as client:
         events = create_events(("SET", "handshake", 1), ("DEL", "handshake"))
         with pytest.raises(tierkv.WriterFailedError):

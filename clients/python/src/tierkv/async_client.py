@@ -1,37 +1,38 @@
 """The asyncio client, for the endpoint and the shard port."""
 
 import asyncio
+import random
 from collections.abc import Callable, Sequence
 from contextlib import AsyncExitStack
 from typing import Any
 
 from tierkv.command_table import READ_COMMANDS
-from tierkv.errors import DeadlineExceededError
+from tierkv.fetcher import Fetcher
 from tierkv.pipeline_pool import PipelinePool
 from tierkv.requests import Command, check_retry_timeout, get_name, resolve_request_id
 from tierkv.write_queue import WriteQueue
 from tierkv.writer import Writer
 
-# The share of a fetch's timeout for which a node waits for cold rows. The rest is for the replies.
-_SERVER_TIMEOUT_SHARE = 0.6
 _MAX_FETCH_TIMEOUT = 60.0
 
 
 class AsyncClient:
     """Fetches with a deadline, and writes in batches, exactly once. Use it in one event loop.
 
-    `url` is the `redis://` or `rediss://` address of `proxy_listen` or `shard_listen`. Fetches and
-    writes use separate connections, so a commit never delays a fetch. `options` go to redis-py's
-    `ConnectionPool`.
+    `url` is the `redis://` or `rediss://` address of `proxy_listen` or `shard_listen`, or of their
+    load balancer, or a list of such addresses in one cluster. A fetch that receives nothing for
+    `hedge_delay` seconds is also sent to another node. Fetches and writes use separate connections,
+    so a commit never delays a fetch. `options` go to redis-py's `ConnectionPool`.
     """
 
     def __init__(
         self,
-        url: str,
+        url: str | Sequence[str],
         *,
         retry_timeout: float = 30.0,
         max_pending_writes: int = 10_000,
         max_concurrent_fetches: int = 256,
+        hedge_delay: float = 0.005,
         **options: Any,
     ) -> None:
         check_retry_timeout(retry_timeout)
@@ -40,13 +41,18 @@ class AsyncClient:
                 f"max_pending_writes ({max_pending_writes}) and "
                 f"max_concurrent_fetches ({max_concurrent_fetches}) must be at least 1"
             )
-        self._read_pool = PipelinePool(url, max_concurrent_fetches, options)
+        if not hedge_delay > 0:
+            raise ValueError(f"hedge_delay must be positive, not {hedge_delay}")
+        if not url:
+            raise ValueError("url must name at least one address")
+        # A random order spreads the first connections of many clients.
+        urls = [url] if isinstance(url, str) else random.sample(url, len(url))
+        self._fetcher = Fetcher(urls, max_concurrent_fetches, hedge_delay, options)
         self._create_queue: Callable[[bool], WriteQueue] = lambda skip_used_ids: WriteQueue(
-            PipelinePool(url, 1, options), retry_timeout, max_pending_writes, skip_used_ids
+            PipelinePool(urls, 1, options), retry_timeout, max_pending_writes, skip_used_ids
         )
         self._own_queue = self._create_queue(False)
         self._open_queues = {self._own_queue}
-        self._fetches: set[asyncio.Task[None]] = set()
         self._is_closed = False
 
     async def __aenter__(self) -> "AsyncClient":
@@ -66,19 +72,7 @@ class AsyncClient:
             raise ValueError(f"timeout must be in (0, {_MAX_FETCH_TIMEOUT}], not {timeout}")
         if not READ_COMMANDS.issuperset(map(get_name, commands)):
             raise ValueError("commands must be reads; use write or submit for other commands")
-        loop = asyncio.get_running_loop()
-        deadline = loop.time() + timeout
-        timeout_ms = max(1, int(1000 * timeout * _SERVER_TIMEOUT_SHARE))
-        frames = [("CLIENT", "READTIMEOUT", timeout_ms), *commands]
-        request = self._read_pool.pack_commands(frames)
-        replies: list[Any] = []
-        # The task outlives a missed deadline, because cancelling it would close its connection.
-        task = asyncio.create_task(self._read_pool.collect_replies(request, len(frames), replies))
-        self._fetches.add(task)
-        task.add_done_callback(self._fetches.discard)
-        await asyncio.wait([task], timeout=deadline - loop.time())
-        error = DeadlineExceededError(f"no reply within the timeout of {timeout} s")
-        return (replies + [error] * (len(frames) - len(replies)))[1:]
+        return await self._fetcher.fetch_replies(commands, timeout)
 
     async def write(self, *commands: Command, request_id: str | None = None) -> Any:
         """Run one write exactly once, and return its reply when it is durable.
@@ -117,18 +111,12 @@ class AsyncClient:
         self._is_closed = True
         queues = list(self._open_queues)
         async with AsyncExitStack() as stack:
-            stack.push_async_callback(self._close_read_pool)
+            stack.push_async_callback(self._fetcher.close)
             for queue in queues:
                 stack.push_async_callback(queue.close)
         for queue in queues:
             if not queue.has_flush_raised:
                 await queue.flush()
-
-    async def _close_read_pool(self) -> None:
-        for task in self._fetches:
-            task.cancel()
-        await asyncio.gather(*self._fetches, return_exceptions=True)
-        await self._read_pool.close()
 
     def _check_open(self) -> None:
         if self._is_closed:

@@ -1,14 +1,18 @@
 """Pipelines on pooled asyncio connections. Unlike those of redis-py, they are never resent."""
 
 import asyncio
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
 from typing import Any
 
-from redis.asyncio import ConnectionPool
-from redis.asyncio.connection import AbstractConnection
-from redis.exceptions import ResponseError, TimeoutError
+from redis.exceptions import TimeoutError
 
-from tierkv.errors import HandshakeError, is_write_result
+from tierkv.entry_connections import (
+    EntryConnection,
+    EntryConnections,
+    NoOtherNodeError,
+    read_reply,
+)
 from tierkv.requests import Command
 
 _ITEMS_PER_YIELD = 64
@@ -20,44 +24,34 @@ async def yield_if_due(item_count: int) -> None:
         await asyncio.sleep(0)
 
 
-async def _read_reply(connection: AbstractConnection) -> Any:
-    try:
-        return await connection.read_response()
-    except ResponseError as error:
-        return error
+@dataclass(slots=True)
+class Route:
+    """Selects the entry node of a pipeline, and names its connection while it runs."""
 
-
-async def _initialize_connection(connection: AbstractConnection) -> None:
-    """Accept the ports that forward: the endpoint, which has no slot map, and the shard port."""
-    await connection.on_connect()
-    await connection.send_command("CLUSTER", "SLOTS")
-    slot_ranges = await _read_reply(connection)
-    if isinstance(slot_ranges, list) and len({tuple(entry[2][:2]) for entry in slot_ranges}) > 1:
-        raise ResponseError("url names a direct port; use proxy_listen, by default 3000 higher")
+    is_hedge: bool = False
+    connection: EntryConnection | None = None
 
 
 class PipelinePool:
-    def __init__(self, url: str, max_connections: int, options: dict[str, Any]) -> None:
+    def __init__(self, urls: Sequence[str], max_connections: int, options: dict[str, Any]) -> None:
         options = {"protocol": 3, "socket_connect_timeout": 2.0, **options}
         # One timer covers a whole pipeline, because a timer for each reply doubles its CPU time.
-        self._timeout = options.pop("socket_timeout", 10.0)
-        self._pool = ConnectionPool.from_url(
-            url,
-            max_connections=max_connections,
-            socket_timeout=None,
-            redis_connect_func=_initialize_connection,
-            **options,
+        self._timeout = options.get("socket_timeout", 10.0)
+        self._connections = EntryConnections(
+            urls, max_connections, {**options, "socket_timeout": None}
         )
-        self._packer = self._pool.make_connection()
-        self.encoder = self._pool.get_encoder()
+        self.encoder = self._connections.packer.encoder
 
     def pack_commands(self, commands: Iterable[Command]) -> bytes:
-        return b"".join(self._packer.pack_commands(commands))
+        return b"".join(self._connections.packer.pack_commands(commands))
 
-    async def run_pipeline(self, request: bytes, reply_count: int, replies: list[Any]) -> None:
+    async def run_pipeline(
+        self, request: bytes, reply_count: int, replies: list[Any], route: Route | None = None
+    ) -> None:
         """Send `request`, and append each reply to `replies` as it arrives, errors included."""
+        exchange = self._exchange(request, reply_count, replies, route or Route())
         try:
-            await asyncio.wait_for(self._exchange(request, reply_count, replies), self._timeout)
+            await asyncio.wait_for(exchange, self._timeout)
         except asyncio.TimeoutError:
             raise TimeoutError(f"a pipeline exceeded socket_timeout ({self._timeout} s)") from None
 
@@ -68,24 +62,34 @@ class PipelinePool:
         except Exception as error:
             replies += [error] * (reply_count - len(replies))
 
-    async def close(self) -> None:
-        await self._pool.disconnect()
+    def mark_stalled(self, route: Route) -> None:
+        """Make other pipelines avoid the node of `route`, until its own pipeline ends."""
+        if route.connection:
+            self._connections.mark_stalled(route.connection)
 
-    async def _exchange(self, request: bytes, reply_count: int, replies: list[Any]) -> None:
+    async def close(self) -> None:
+        await self._connections.close()
+
+    async def _exchange(
+        self, request: bytes, reply_count: int, replies: list[Any], route: Route
+    ) -> None:
+        connection = self._connections.acquire_connection(is_hedge=route.is_hedge)
+        route.connection = connection
+        is_reusable = False
         try:
-            connection = await self._pool.get_connection()
-        except ResponseError as error:
-            if is_write_result(error):
-                raise HandshakeError(str(error)) from error
-            raise
-        try:
-            await connection.send_packed_command(request)
+            await self._connections.prepare_connection(connection, is_hedge=route.is_hedge)
+            await connection.redis.send_packed_command(request)
             for _ in range(reply_count):
-                replies.append(await _read_reply(connection))
+                replies.append(await read_reply(connection.redis))
                 await yield_if_due(len(replies))
-        except BaseException:
-            # The next pipeline must not receive the unread replies of this one.
-            await connection.disconnect(nowait=True)
+            is_reusable = True
+        except NoOtherNodeError:
+            is_reusable = True
             raise
         finally:
-            await self._pool.release(connection)
+            route.connection = None
+            if is_reusable:
+                self._connections.release_connection(connection)
+            else:
+                # The next pipeline must not receive the unread replies of this one.
+                await self._connections.discard_connection(connection)

@@ -63,6 +63,7 @@ impl Server {
                 add("tierkv_version", &env!("CARGO_PKG_VERSION"));
                 let cluster_id = self.engine.get_cluster_record().cluster_id;
                 add("tierkv_cluster_id", &format_args!("{cluster_id:016x}"));
+                add("tierkv_node_id", &self.cluster.get_node_id());
                 add("tierkv_store_location", &self.engine.get_store().get_location());
                 add("tierkv_features", &self.engine.get_features().to_bits());
                 add("tierkv_ready", &u8::from(self.check_readiness().is_ok()));
