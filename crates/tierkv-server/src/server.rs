@@ -1,10 +1,14 @@
 //! The state that all connections of a node share.
 
 use std::collections::BTreeMap;
+use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::task::Poll;
 
+use futures::FutureExt;
+use futures::future::join;
 use parking_lot::Mutex;
 use tierkv_cluster::{Cluster, NodeState};
 use tierkv_engine::Engine;
@@ -14,12 +18,13 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use crate::buffer_pool::BufferPool;
 use crate::config::ServerConfig;
 use crate::connection::{
     LoadLimit, PollMonitor, RecentWrites, SlotReservations, WriteScheduler, create_commit_window,
 };
 use crate::handlers::ClientInfo;
-use crate::link::{LinkState, accept_links};
+use crate::link::{LinkDriver, LinkState, LinkTable, PlainBackend, accept_links};
 use crate::monitoring::{
     KeySampler, ReadHistory, RecentInterval, SlowLog, WorkerMetrics, sample_statistics,
 };
@@ -121,25 +126,43 @@ impl Server {
         server
     }
 
-    /// Creates the state of one worker thread. Call it on that thread's runtime.
+    /// Creates a worker without a socket driver, whose links run in a task of the caller's runtime.
     pub async fn create_worker(self: &Arc<Self>) -> io::Result<Arc<Worker>> {
+        self.build_worker(|links, buffer_pool| {
+            let mut driver = LinkDriver::new(PlainBackend, links, buffer_pool.clone());
+            poll_fn(move |context| {
+                driver.poll_timer(context);
+                driver.poll_links(context);
+                Poll::Pending
+            })
+        })
+    }
+
+    /// Creates the state of the calling thread. The result of `drive_links` runs for as long.
+    pub(crate) fn build_worker<F: Future<Output = ()> + Send + 'static>(
+        self: &Arc<Self>,
+        drive_links: impl FnOnce(&LinkTable, &Arc<BufferPool>) -> F,
+    ) -> io::Result<Arc<Worker>> {
         let mut routes = self.cluster.create_worker().map_err(io::Error::other)?;
         routes.start_responder();
         self.load_limit.add_worker();
         let metrics = Arc::new(Mutex::new(WorkerMetrics::default()));
         self.worker_metrics.lock().push(metrics.clone());
         let network = self.cluster.get_link_support().get_network();
+        let (links, buffer_pool) = Default::default();
+        let driver = drive_links(&links, &buffer_pool);
         Ok(Arc::new_cyclic(|worker| Worker {
-            links: Mutex::default(),
-            _link_listener: self
-                .env
-                .spawn(TaskClass::Current, accept_links(worker.clone(), network)),
+            links: Mutex::new(links),
+            _link_listener: self.env.spawn(
+                TaskClass::Current,
+                join(accept_links(worker.clone(), network), driver).map(drop),
+            ),
             server: self.clone(),
             routes,
             metrics,
             write_scheduler: WriteScheduler::start(&self.env, self.config.backfill_percent.clone()),
             commit_window: create_commit_window(self.config.write_timeout.get()),
-            buffer_pool: Arc::default(),
+            buffer_pool,
             poll_monitor: PollMonitor::start(&self.env),
         }))
     }

@@ -6,6 +6,8 @@ use std::sync::Arc;
 
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use tierkv_format::FeatureSet;
+
 use super::member::{Member, STATE_CHANGE_BITS};
 use super::state::Membership;
 use crate::transport::Network;
@@ -35,6 +37,7 @@ pub struct LinkPeer {
     pub address: SocketAddr,
     /// The latest version of the key that both processes had at their starts.
     pub key_version: u8,
+    pub supported_features: FeatureSet,
 }
 
 /// From [`Cluster::get_link_support`](crate::Cluster::get_link_support).
@@ -86,6 +89,7 @@ impl LinkSupport<'_> {
             identity: LinkIdentity::from_member(member),
             address: member.peer_address,
             key_version: (member.message_version as u8).min(local_version as u8),
+            supported_features: member.supported_features,
         }
     }
 }

@@ -12,6 +12,10 @@ pub(crate) fn encode_time(origin: Instant, time: Instant) -> i64 {
     (time - origin).as_nanos() as i64 - (origin - time).as_nanos() as i64
 }
 
+pub(super) fn read_clock(origin: Instant) -> i64 {
+    origin.elapsed().as_nanos() as i64
+}
+
 pub(crate) fn decode_time(origin: Instant, time_ns: i64) -> Instant {
     let distance = Duration::from_nanos(time_ns.unsigned_abs());
     if time_ns < 0 { origin.checked_sub(distance).unwrap_or(origin) } else { origin + distance }
@@ -47,6 +51,11 @@ impl OffsetEstimator {
             min_ns: self.offset.min_ns.saturating_sub(drift_ns),
             max_ns: self.offset.max_ns.saturating_add(drift_ns),
         }
+    }
+
+    /// The bounds differ by the shortest recent round trip.
+    pub fn get_round_trip_time(&self) -> Duration {
+        Duration::from_nanos(self.offset.max_ns.saturating_sub(self.offset.min_ns).max(0) as u64)
     }
 
     /// A heartbeat has no `send_ns`. A sample overrides earlier bounds that contradict it.

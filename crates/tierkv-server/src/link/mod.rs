@@ -4,12 +4,17 @@
 //! that link. See `docs/design/read.md`.
 
 mod clock;
+mod driver;
+mod encrypted_stream;
 mod framing;
+mod handshake;
 mod inbound;
+mod mailbox;
 mod message;
 mod outbound;
+mod outbound_end;
+mod shim;
 mod table;
-mod timer;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,12 +24,23 @@ use parking_lot::Mutex;
 use tierkv_format::NamespaceId;
 
 pub(crate) use self::clock::{ClockOffset, decode_time, encode_time};
-pub(crate) use self::inbound::accept_links;
+pub(crate) use self::driver::{LinkBackend, LinkDriver, PlainBackend};
+pub(crate) use self::inbound::{InboundLink, InboundRequest, RequestHandler, accept_links};
+pub(crate) use self::mailbox::{LinkError, LinkEvent, Mailbox, ResponseSink};
 pub(crate) use self::message::{
     ArrivalTimes, CommandResult, ForwardedCommand, Message, Outcome, Response,
 };
-pub(crate) use self::outbound::{Link, LinkError};
+pub(crate) use self::outbound::Link;
+pub(crate) use self::shim::MessageLink;
 pub(crate) use self::table::LinkTable;
+
+/// The format of a link's frames and of their bodies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
+pub(crate) enum LinkVersion {
+    /// That of 0.2.0, for rolling upgrades. Each request has one response.
+    Legacy = 0,
+    Current = 1,
+}
 
 /// Whether a link's commands may still start. The lock is held while they do.
 pub(crate) type LinkFence = Arc<Mutex<bool>>;

@@ -1,4 +1,4 @@
-//! Moves bytes between one thread's client sockets and its connections.
+//! Moves bytes between one thread's sockets and its connections and peer links.
 //!
 //! An iteration receives on all sockets, starts one confirmation round for that input, lets the
 //! connections run, and sends their replies. It ends when Tokio next polls its own descriptors.
@@ -27,6 +27,7 @@ use super::poller::Poller;
 use super::ring::Ring;
 use super::socket::{ReceiveState, Socket};
 use super::tcp_state::set_receive_low_water;
+use crate::link::LinkDriver;
 use crate::worker::Worker;
 
 /// During a long iteration, replies are sent and peers are answered at this interval.
@@ -67,7 +68,7 @@ impl SocketDriver {
         // SAFETY: `readiness` owns the descriptor, which therefore stays open and unchanged.
         let readiness = unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE) }?;
         let driver = Rc::new(RefCell::new(Self {
-            worker,
+            worker: worker.clone(),
             sockets: Slab::new(),
             poller,
             ring,
@@ -86,8 +87,14 @@ impl SocketDriver {
         });
         let (task_driver, mut timer) = (driver.clone(), tokio::time::interval(RING_POLL_INTERVAL));
         timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut links =
+            LinkDriver::new(driver.clone(), &worker.links.lock(), worker.buffer_pool.clone());
         tokio::task::spawn_local(poll_fn(move |context| {
+            links.poll_timer(context);
+            // The first call adds the connections' frames to this submission; the second takes the input.
+            links.poll_links(context);
             task_driver.borrow_mut().run_driver(&readiness, &mut timer, context);
+            links.poll_links(context);
             Poll::<()>::Pending
         }));
         Ok(driver)

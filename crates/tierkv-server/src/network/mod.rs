@@ -3,6 +3,7 @@
 mod coalescing;
 mod driver;
 mod handshake;
+mod link_backend;
 mod poller;
 mod ring;
 mod socket;

@@ -46,7 +46,8 @@ impl WorkerThread {
         let (assignments, receiver) = mpsc::unbounded_channel();
         let (result_sender, result_receiver) = oneshot::channel();
         loops.spawn_pinned(index, async move || {
-            let worker = server.create_worker().await;
+            // The socket driver's task runs the links.
+            let worker = server.build_worker(|_, _| async {});
             match worker.and_then(|worker| ThreadState::start(worker, tls_acceptor, io_backend)) {
                 Err(error) => drop(result_sender.send(Err(error))),
                 Ok(state) => {

@@ -4,6 +4,7 @@ mod memory;
 mod memory_stream;
 mod udp;
 
+use std::any::Any;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -32,8 +33,8 @@ pub trait Socket: Send + Sync {
     ) -> Poll<(usize, SocketAddr)>;
 }
 
-pub trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {}
-impl<S: AsyncRead + AsyncWrite + Send + Unpin> ByteStream for S {}
+pub trait ByteStream: Any + AsyncRead + AsyncWrite + Send + Unpin {}
+impl<S: Any + AsyncRead + AsyncWrite + Send + Unpin> ByteStream for S {}
 
 /// A reliable connection between two nodes, which the runtime that created it polls.
 pub type PeerStream = Box<dyn ByteStream>;

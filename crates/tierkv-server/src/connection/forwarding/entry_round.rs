@@ -9,7 +9,7 @@ use tierkv_cluster::RemoteWitnesses;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::time::Instant;
 
-use crate::link::{CommandResult, Link, LinkError, Message, Outcome, Response};
+use crate::link::{CommandResult, LinkError, Message, MessageLink as Link, Outcome, Response};
 use crate::worker::Worker;
 
 /// After a failed round, the owner confirms a link's reads for this long. It can also ask the store.
@@ -31,7 +31,7 @@ pub(super) fn send_reads(
     link: Arc<Link>,
     mut message: Message,
 ) -> impl Future<Output = Result<Response, LinkError>> {
-    let round = link.witness_cache.0.lock().witnesses.as_ref().map(|witnesses| {
+    let round = link.get_witness_cache().0.lock().witnesses.as_ref().map(|witnesses| {
         let slot_map = worker.server.slot_map;
         let mut epochs: SmallVec<[_; 16]> = (message.commands.iter())
             .map(|command| (slot_map.get_namespace(command.slot as u16), command.epoch))
@@ -45,7 +45,7 @@ pub(super) fn send_reads(
     });
     let response = link.send_message(message);
     async move {
-        let (mut response, cache) = (response.await?, &link.witness_cache.0);
+        let (mut response, cache) = (response.await?, &link.get_witness_cache().0);
         let Some(round) = round else {
             let cache = &mut *cache.lock();
             if let Some(list) = &response.witnesses

@@ -11,7 +11,7 @@ use tierkv_format::NamespaceId;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::time::sleep;
 
-use crate::link::{ForwardedCommand, Link, Message};
+use crate::link::{ForwardedCommand, Message, MessageLink as Link};
 use crate::worker::Worker;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(20);

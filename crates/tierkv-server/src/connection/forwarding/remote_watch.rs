@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use crate::link::Link;
+use crate::link::MessageLink as Link;
 
 /// The watches from one `WATCH` to the next `EXEC` or `UNWATCH`. Dropping it releases them.
 pub(crate) struct RemoteWatch {

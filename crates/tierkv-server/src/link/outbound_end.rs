@@ -1,0 +1,143 @@
+//! The entry node's end of a link: it connects, receives responses, and decides when the link ends.
+
+use std::io;
+use std::sync::Arc;
+use std::task::Context;
+use std::time::Duration;
+
+use tierkv_cluster::LinkPeer;
+use tierkv_runtime::instrument::record_probe;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::time::{Instant, timeout_at};
+
+use super::clock::read_clock;
+use super::driver::{CHECK_INTERVAL, EstablishedLink, LinkEnd};
+use super::encrypted_stream::EncryptedStream;
+use super::framing::take_frame;
+use super::handshake::connect_link;
+use super::inbound::IDLE_HEARTBEAT_INTERVAL;
+use super::outbound::Link;
+use crate::server::Server;
+
+/// A link fails after this long with an unanswered request and no input.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A link closes after this long without a request, unless a connection holds it for a watch.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// The references of the link table and of this end.
+const IDLE_REFERENCE_COUNT: usize = 2;
+
+pub(super) struct OutboundEnd {
+    server: Arc<Server>,
+    link: Arc<Link>,
+    peer: LinkPeer,
+    duration_since_input: Duration,
+    /// The part of `duration_since_input` in which a request has been unanswered.
+    silence_duration: Duration,
+    idle_duration: Duration,
+    /// As of the previous check.
+    request_count: u64,
+}
+
+impl Drop for OutboundEnd {
+    fn drop(&mut self) {
+        self.link.close();
+    }
+}
+
+impl OutboundEnd {
+    pub fn new(server: Arc<Server>, link: Arc<Link>, peer: LinkPeer) -> Self {
+        Self {
+            server,
+            link,
+            peer,
+            duration_since_input: Duration::ZERO,
+            silence_duration: Duration::ZERO,
+            idle_duration: Duration::ZERO,
+            request_count: 0,
+        }
+    }
+
+    /// Runs the handshake, and then gives the link to the driver.
+    pub async fn establish_link(self) {
+        let (server, link) = (self.server.clone(), self.link.clone());
+        let mut connection = Box::pin(connect_link(&server, link.id, link.version, self.peer));
+        let result = loop {
+            let Some(deadline) = link.get_connect_deadline() else { return };
+            let check_time = deadline.min(Instant::now() + CHECK_INTERVAL);
+            match (timeout_at(check_time, &mut connection).await, self.check_peer()) {
+                (Ok(result), _) => break result,
+                (Err(_), Err(error)) => break Err(error),
+                (Err(_), Ok(())) if check_time == deadline => link.expire_waiting_requests(),
+                (Err(_), Ok(())) => {}
+            }
+        };
+        match result {
+            Ok((stream, session, clock)) => {
+                link.finish_handshake(clock);
+                let end = LinkEnd::Outbound(self);
+                link.waker.attach_link(EstablishedLink { stream, session, end });
+            }
+            Err(error) => self.record_failure(&error),
+        }
+    }
+
+    pub fn exchange_frames(
+        &mut self,
+        stream: &mut EncryptedStream<impl AsyncRead + AsyncWrite + Unpin>,
+        context: &mut Context<'_>,
+    ) -> io::Result<()> {
+        let result = stream.receive_input(context);
+        if !stream.input.is_empty() {
+            let now_ns = read_clock(self.server.start_time);
+            while let Some((trailer, body)) = take_frame(&mut stream.input, self.link.version)? {
+                self.link.deliver_response(trailer, body.freeze(), now_ns);
+            }
+        }
+        if result? {
+            (self.duration_since_input, self.silence_duration) = Default::default();
+        }
+        if self.link.is_closed() {
+            return Err(io::ErrorKind::ConnectionAborted.into());
+        }
+        stream.send_output(context, || self.link.take_frames())
+    }
+
+    pub fn check_timeouts(&mut self) -> io::Result<()> {
+        self.check_peer()?;
+        let (request_count, unanswered_count) = self.link.count_requests();
+        let is_idle = std::mem::replace(&mut self.request_count, request_count) == request_count
+            && unanswered_count == 0
+            && Arc::strong_count(&self.link) <= IDLE_REFERENCE_COUNT;
+        let extend_if = |condition, duration| match condition {
+            true => duration + CHECK_INTERVAL,
+            false => Duration::ZERO,
+        };
+        self.duration_since_input += CHECK_INTERVAL;
+        self.silence_duration = extend_if(unanswered_count > 0, self.silence_duration);
+        self.idle_duration = extend_if(is_idle, self.idle_duration);
+        if self.silence_duration >= SILENCE_TIMEOUT
+            || self.duration_since_input > 2 * IDLE_HEARTBEAT_INTERVAL
+        {
+            return Err(io::ErrorKind::TimedOut.into());
+        } else if self.idle_duration >= IDLE_TIMEOUT {
+            record_probe("server.idle_link_closed");
+            self.link.close();
+        }
+        Ok(())
+    }
+
+    fn check_peer(&self) -> io::Result<()> {
+        match self.server.cluster.get_link_support().is_current(self.peer.identity) {
+            true => Ok(()),
+            false => Err(io::Error::other("the peer has failed or restarted")),
+        }
+    }
+
+    /// Ignores the `error` of a link that this node has closed.
+    pub fn record_failure(&self, error: &io::Error) {
+        if !self.link.is_closed() {
+            record_probe("server.link_failed");
+            tracing::debug!(address = %self.peer.address, %error, "outbound peer link failed");
+        }
+    }
+}
