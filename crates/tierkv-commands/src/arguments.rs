@@ -122,14 +122,45 @@ impl OwnedArguments {
 
 impl<T: AsRef<[u8]>> FromIterator<T> for OwnedArguments {
     fn from_iter<I: IntoIterator<Item = T>>(arguments: I) -> Self {
-        let mut bytes = Vec::new();
-        let mut spans = Vec::new();
-        for argument in arguments {
-            spans.push(Span::new(bytes.len(), argument.as_ref().len()));
-            bytes.extend_from_slice(argument.as_ref());
-        }
-        assert!(u32::try_from(bytes.len()).is_ok(), "arguments of {} bytes", bytes.len());
-        Self { bytes: bytes.into(), spans: spans.into() }
+        let mut buffer = ArgumentBuffer::default();
+        arguments.into_iter().for_each(|argument| buffer.push(argument.as_ref()));
+        Self { bytes: buffer.bytes.into(), spans: buffer.spans.into() }
+    }
+}
+
+/// Builds the arguments of a request.
+#[derive(Default)]
+pub struct ArgumentBuffer {
+    bytes: Vec<u8>,
+    spans: Vec<Span>,
+}
+
+impl ArgumentBuffer {
+    pub fn with_capacity(argument_count: usize, byte_count: usize) -> Self {
+        Self { bytes: Vec::with_capacity(byte_count), spans: Vec::with_capacity(argument_count) }
+    }
+
+    #[inline]
+    pub fn push(&mut self, argument: &[u8]) {
+        self.spans.push(Span::new(self.bytes.len(), argument.len()));
+        self.bytes.extend_from_slice(argument);
+        assert!(u32::try_from(self.bytes.len()).is_ok(), "arguments of {} bytes", self.bytes.len());
+    }
+
+    #[inline]
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.spans.clear();
+    }
+
+    #[inline]
+    pub fn view(&self) -> Arguments<'_> {
+        Arguments { bytes: &self.bytes, spans: &self.spans }
+    }
+
+    /// Returns the heap memory that the buffer occupies.
+    pub fn get_size_bytes(&self) -> usize {
+        self.bytes.capacity() + self.spans.capacity() * size_of::<Span>()
     }
 }
 

@@ -5,6 +5,7 @@ use crate::data::bit_fields::returns_stored_bits;
 use crate::data::collections::parse_key_count;
 use crate::data::import::ImportRow;
 use crate::data::options::SetOptions;
+use crate::script_call::count_script_keys;
 use crate::table::CommandId;
 
 /// Who executes a command.
@@ -50,6 +51,8 @@ pub enum KeyRange {
     Counted,
     /// Argument 1, and as many after argument 2 as that gives.
     FirstAndCounted,
+    /// Argument 2 is the number of the keys that follow it, which may be 0.
+    Script,
 }
 
 impl KeyRange {
@@ -58,7 +61,7 @@ impl KeyRange {
     pub(crate) fn get_count_index(self) -> Option<usize> {
         match self {
             Self::Counted => Some(1),
-            Self::FirstAndCounted => Some(2),
+            Self::FirstAndCounted | Self::Script => Some(2),
             _ => None,
         }
     }
@@ -101,8 +104,10 @@ impl Command {
         &self,
         arguments: Arguments<'a>,
     ) -> impl ExactSizeIterator<Item = &'a [u8]> + Clone + use<'a> {
-        let first_index =
-            1 + usize::from(matches!(self.keys, KeyRange::Second | KeyRange::FromSecond));
+        let first_index = match self.keys {
+            KeyRange::Second | KeyRange::FromSecond | KeyRange::Script => 2,
+            _ => 1,
+        };
         let (count, step) = match self.keys {
             KeyRange::None => (0, 1),
             KeyRange::Second => (usize::from(arguments.len() > 2), 1),
@@ -114,6 +119,8 @@ impl Command {
             KeyRange::FirstTwo => (arguments.len().saturating_sub(1).min(2), 1),
             KeyRange::Counted => (self.count_keys(arguments, 1), 1),
             KeyRange::FirstAndCounted => (self.count_keys(arguments, 2), 1),
+            KeyRange::Script if arguments.len() < 3 => (0, 1),
+            KeyRange::Script => (count_script_keys(arguments).unwrap_or(0), 1),
         };
         let skipped_index = self.keys.get_count_index().unwrap_or(usize::MAX);
         let indexes = (0..count).map(move |index| first_index + index * step);
@@ -136,7 +143,14 @@ impl Command {
     pub fn is_write(&self) -> bool {
         self.kind == CommandKind::Write
             || matches!(self.id, CommandId::Erase | CommandId::Import)
+            || matches!(self.id, CommandId::Eval | CommandId::EvalSha)
             || self.is_unblock()
+    }
+
+    /// Returns whether the command runs a script, which may use any key in the slot of its keys.
+    #[inline]
+    pub fn is_script(&self) -> bool {
+        self.keys == KeyRange::Script
     }
 
     /// Returns whether the command removes from its first key what it stores under its second.

@@ -4,6 +4,7 @@ use tierkv_format::FormatError;
 use tierkv_format::record::{MAX_KEY_BYTES, MAX_VALUE_BYTES};
 
 use crate::glob::MAX_PATTERN_BYTES;
+use crate::script_call::MAX_SCRIPT_BYTES;
 
 const MAX_QUOTED_BYTES: usize = 512;
 
@@ -66,6 +67,8 @@ pub enum CommandError {
     ReplyTooLarge(u32),
     #[error("ERR pattern exceeds maximum allowed size ({MAX_PATTERN_BYTES} bytes)")]
     PatternTooLong,
+    #[error("ERR script exceeds maximum allowed size ({MAX_SCRIPT_BYTES} bytes)")]
+    ScriptTooLarge,
     #[error("CORRUPT the stored {0}")]
     Format(#[from] FormatError),
     #[error("CORRUPT the latest version of the key may be in a damaged segment")]

@@ -114,7 +114,7 @@ fn write_command_info(command: &Command, writer: &mut ReplyWriter<'_>) {
     let is_read = command.role == Role::Read && command.id != CommandId::Watch;
     let is_fast = command.has_flag(FAST);
     let (first_key, last_key, step) = match command.keys {
-        KeyRange::None | KeyRange::Counted => (0, 0, 0),
+        KeyRange::None | KeyRange::Counted | KeyRange::Script => (0, 0, 0),
         KeyRange::First | KeyRange::FirstAndCounted => (1, 1, 1),
         KeyRange::Second => (2, 2, 1),
         KeyRange::FirstTwo => (1, 2, 1),

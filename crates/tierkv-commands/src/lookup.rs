@@ -6,6 +6,7 @@ use crate::arguments::Arguments;
 use crate::command::Command;
 use crate::data::collections::parse_key_count;
 use crate::error::CommandError;
+use crate::script_call::count_script_keys;
 use crate::table::{COMMANDS, CommandId, UNBLOCK_COMMAND};
 
 const BUCKET_COUNT: usize = 1024;
@@ -98,7 +99,10 @@ pub fn resolve_command(arguments: Arguments<'_>) -> Result<&'static Command, Com
         return Err(CommandError::WrongArity(command.name));
     }
     if let Some(index) = command.keys.get_count_index() {
-        parse_key_count(command, arguments, index)?;
+        match command.is_script() {
+            true => count_script_keys(arguments)?,
+            false => parse_key_count(command, arguments, index)?,
+        };
     }
     if command.get_keys(arguments).any(|key| key.len() > MAX_KEY_BYTES) {
         return Err(CommandError::KeyTooLarge);

@@ -102,6 +102,30 @@ impl<'a> ReplyWriter<'a> {
         self.write_line(b'-', error);
     }
 
+    /// Like [`Self::write_simple`], for any bytes.
+    pub fn write_raw_simple(&mut self, text: &[u8]) {
+        self.write_raw_line(b'+', text);
+    }
+
+    /// Like [`Self::write_error`], for any bytes.
+    pub fn write_raw_error(&mut self, error: &[u8]) {
+        self.write_raw_line(b'-', error);
+    }
+
+    pub fn write_big_number(&mut self, digits: &[u8]) {
+        match self.protocol {
+            Protocol::Resp2 => self.write_bulk(digits),
+            Protocol::Resp3 => self.write_raw_line(b'(', digits),
+        }
+    }
+
+    pub fn write_boolean(&mut self, value: bool) {
+        match self.protocol {
+            Protocol::Resp2 => self.write_integer(value.into()),
+            Protocol::Resp3 => self.write_raw_line(b'#', if value { b"t" } else { b"f" }),
+        }
+    }
+
     #[inline]
     pub fn write_integer(&mut self, value: i64) {
         self.write_header(b':', value);
@@ -150,7 +174,6 @@ impl<'a> ReplyWriter<'a> {
         }
     }
 
-    /// `score` is not NaN.
     pub fn write_score(&mut self, score: f64) {
         let text = format_score(score);
         if self.protocol == Protocol::Resp2 {
@@ -213,12 +236,15 @@ impl<'a> ReplyWriter<'a> {
 
     /// Writes preformatted text, as `INFO` and `CLUSTER NODES` return it.
     pub fn write_verbatim(&mut self, text: impl AsRef<[u8]>) {
-        let text = text.as_ref();
+        self.write_verbatim_with_format(b"txt", text.as_ref());
+    }
+
+    pub fn write_verbatim_with_format(&mut self, format: &[u8; 3], text: &[u8]) {
         if self.protocol == Protocol::Resp2 {
             return self.write_bulk(text);
         }
         self.write_header(b'=', text.len() as i64 + 4);
-        for part in [b"txt:", text, b"\r\n"] {
+        for part in [format, &b":"[..], text, b"\r\n"] {
             self.output.extend_from_slice(part);
         }
     }
@@ -255,12 +281,17 @@ impl<'a> ReplyWriter<'a> {
             PAIR_MARKER => self.write_pair_header(),
             b'+' | b'-' | b':' | b'*' | b',' => self.output.extend_from_slice(line),
             b'_' => self.write_null(),
+            b'#' => self.write_boolean(text == b"t"),
+            b'(' => self.write_big_number(text),
             b'%' => self.write_map_header(parse_length()?),
             b'~' => self.write_set_header(parse_length()?),
             b'$' | b'=' => {
                 let (value, rest) = rest.split_at_checked(parse_length()?)?;
                 match marker {
-                    b'=' => self.write_verbatim(value.strip_prefix(b"txt:")?),
+                    b'=' => {
+                        let (format, text) = value.split_first_chunk()?;
+                        self.write_verbatim_with_format(format, text.strip_prefix(b":")?);
+                    }
                     _ => self.write_bulk(value),
                 }
                 return rest.strip_prefix(b"\r\n");
@@ -311,6 +342,16 @@ impl<'a> ReplyWriter<'a> {
         self.output.push(marker);
         let start = self.output.len();
         write!(self.output, "{text}").expect("writing to a Vec cannot fail");
+        self.finish_line(start);
+    }
+
+    fn write_raw_line(&mut self, marker: u8, text: &[u8]) {
+        self.output.push(marker);
+        self.output.extend_from_slice(text);
+        self.finish_line(self.output.len() - text.len());
+    }
+
+    fn finish_line(&mut self, start: usize) {
         for byte in &mut self.output[start..] {
             if matches!(byte, b'\r' | b'\n') {
                 *byte = b' ';

@@ -22,10 +22,12 @@ pub fn parse_score(text: &[u8]) -> Option<f64> {
     })
 }
 
-/// Returns the shortest digits that parse to `score`, which is not NaN.
+/// Returns the shortest digits that parse to `score`.
 pub fn format_score(score: f64) -> SmallVec<[u8; 32]> {
     if score.abs() <= MAX_EXACT_INTEGER && score == score as i64 as f64 {
         return itoa::Buffer::new().format(score as i64).as_bytes().into();
+    } else if score.is_nan() {
+        return SmallVec::from_slice(b"nan");
     }
     let mut text = SmallVec::from_slice(if score < 0.0 { b"-" } else { b"" });
     if score.is_infinite() {

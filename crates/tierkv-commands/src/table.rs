@@ -206,6 +206,13 @@ define_commands! {
         Erasure      "erasure"       3, Server, Read,       First, 0;
         Import       "import"       -4, Server, Write,      First, GROWS;
     }
+    "scripting" {
+        Eval         "eval"         -3, Server, Write,      Script, GROWS;
+        EvalSha      "evalsha"      -3, Server, Write,      Script, GROWS;
+        EvalRo       "eval_ro"      -3, Server, Read,       Script, 0;
+        EvalShaRo    "evalsha_ro"   -3, Server, Read,       Script, 0;
+        Script       "script"       -2, Server, Connection, None,  0;
+    }
     "transaction" {
         Multi        "multi"         1, Server, Connection, None,  FAST;
         Exec         "exec"          1, Server, Connection, None,  0;

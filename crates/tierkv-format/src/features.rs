@@ -25,6 +25,8 @@ pub enum Feature {
     Collections = 7,
     /// The manifest lists the open migrations, during which other imports are refused.
     OpenMigrations = 8,
+    /// Every node runs Lua scripts, and the bucket holds those of `SCRIPT LOAD`.
+    Scripts = 10,
 }
 
 impl Feature {
@@ -39,6 +41,7 @@ impl Feature {
         Self::EraseBlocks,
         Self::Collections,
         Self::OpenMigrations,
+        Self::Scripts,
     ];
     /// The features that this release reads, but that only tests enable.
     pub const UNSTABLE: &[Self] = &[];

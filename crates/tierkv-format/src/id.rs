@@ -8,6 +8,11 @@ use crate::key::NamespaceId;
 pub const CLUSTER_RECORD_KEY: &str = "cluster";
 pub const CLUSTER_RECORD_COPY_KEY: &str = "cluster-copy";
 
+/// The SHA-1 of a script of `SCRIPT LOAD` follows it.
+pub const SCRIPT_PREFIX: &str = "lua/sha1/";
+/// Each `SCRIPT FLUSH` replaces this object.
+pub const SCRIPT_GENERATION_KEY: &str = "lua/generation";
+
 /// The start of the key of every stream log, and of no stream manifest.
 pub const STREAM_LOG_PREFIX: &str = "w";
 pub const STREAM_MANIFEST_PREFIX: &str = "s";

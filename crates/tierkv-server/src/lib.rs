@@ -11,6 +11,7 @@ mod handlers;
 mod link;
 mod monitoring;
 mod network;
+mod scripts;
 mod security;
 mod server;
 mod settings;

@@ -28,6 +28,7 @@ use crate::link::{LinkDriver, LinkState, LinkTable, PlainBackend, accept_links};
 use crate::monitoring::{
     KeySampler, ReadHistory, RecentInterval, SlowLog, WorkerMetrics, sample_statistics,
 };
+use crate::scripts::Scripts;
 use crate::security::{GuessLimiter, Users};
 use crate::settings::SettingsState;
 use crate::worker::Worker;
@@ -52,6 +53,7 @@ pub struct Server {
     pub(crate) users: Mutex<Users>,
     pub(crate) guess_limiter: Mutex<GuessLimiter>,
     pub(crate) settings: SettingsState,
+    pub(crate) scripts: Arc<Scripts>,
     pub(crate) key_hasher: KeyHasher,
     pub(crate) slot_map: SlotMap,
     pub(crate) start_time: Instant,
@@ -92,6 +94,7 @@ impl Server {
         }
         let server = Arc::new(Self {
             env,
+            scripts: Scripts::new(engine.clone()),
             key_hasher: engine.get_cluster_record().get_hasher(),
             guess_limiter: Mutex::new(GuessLimiter::new(engine.get_cluster_record().get_hasher())),
             slot_map: engine.get_cluster_record().get_slot_map(),

@@ -19,12 +19,14 @@ mod collections;
 mod connection;
 mod generator;
 mod operands;
+mod scripts;
 mod valkey;
 
 use std::io;
 
 pub use connection::Connection;
 pub use generator::{Comparison, Generator, Request, Workload};
+pub use scripts::{ScriptedTarget, compare_scripts};
 pub use tierkv_testkit::exact_reply::ExactReply as Reply;
 pub use valkey::ValkeyServer;
 

@@ -9,7 +9,7 @@ use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt};
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ExactReply {
     Integer(i64),
-    /// A simple string, error, double, bulk string or verbatim string.
+    /// A simple string, error, double, boolean, big number, bulk string or verbatim string.
     Text(u8, Vec<u8>),
     Null(u8),
     Aggregate(u8, Vec<ExactReply>),
@@ -33,7 +33,9 @@ fn parse_header(line: &[u8]) -> io::Result<Header> {
     let parts = line.strip_suffix(b"\r\n").and_then(<[u8]>::split_first);
     let (&marker, text) = parts.ok_or_else(|| create_error(line))?;
     Ok(match (marker, String::from_utf8_lossy(text).parse::<i64>().ok()) {
-        (b'+' | b'-' | b',', _) => Header::Complete(ExactReply::Text(marker, text.to_vec())),
+        (b'+' | b'-' | b',' | b'#' | b'(', _) => {
+            Header::Complete(ExactReply::Text(marker, text.to_vec()))
+        }
         (b':', Some(value)) => Header::Complete(ExactReply::Integer(value)),
         (b'_', _) | (b'$' | b'*', Some(-1)) => Header::Complete(ExactReply::Null(marker)),
         (b'$' | b'=', Some(length @ 0..)) => Header::Bulk { marker, length: length as usize },

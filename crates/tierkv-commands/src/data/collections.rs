@@ -15,6 +15,7 @@ mod scores;
 use tierkv_format::collection::{CollectionEditor, CollectionView, Entry, encode_collection};
 use tierkv_format::{FormatError, RecordKind, RecordRef};
 
+pub use self::members::MAX_REPEATED_COUNT;
 pub(super) use self::members::parse_random_count;
 pub(crate) use self::operands::parse_key_count;
 use super::{OldValue, WriteContext};

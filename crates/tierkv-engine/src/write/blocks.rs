@@ -53,8 +53,12 @@ impl<'a> Blocks<'a> {
         }
     }
 
-    pub fn discard_entries(&mut self) {
-        self.written_entries.clear();
+    pub fn count_entries(&self) -> usize {
+        self.written_entries.len()
+    }
+
+    pub fn truncate_entries(&mut self, entry_count: usize) {
+        self.written_entries.truncate(entry_count);
     }
 
     /// Call it under the write lock, once the transaction is certain to join a batch.

@@ -27,8 +27,8 @@ pub struct WriteRequest {
     pub watches: Vec<Watch>,
     /// Filled by [`Namespace::declare_imported_row`].
     pub imported_fields: Vec<ImportedFields>,
-    /// Runs under the namespace's write lock. If the check of erase blocks needs further records, the
-    /// transaction and the reply are discarded, and it runs again.
+    /// Runs under the namespace's write lock. If a script or the check of erase blocks needs further
+    /// records, the transaction and the reply are discarded, and it runs again.
     pub evaluate: Evaluate,
 }
 

@@ -1,5 +1,7 @@
 //! The view and the changes of one write request.
 
+mod savepoint;
+
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -293,7 +295,7 @@ impl<'a> Transaction<'a> {
         self.index.clear();
         self.changes.clear();
         (self.memory_bytes, self.limit_error, self.recorded_reply) = (0, None, None);
-        self.blocks.discard_entries();
+        self.blocks.truncate_entries(0);
     }
 
     /// Returns the positions of the data keys that the transaction reads or writes.

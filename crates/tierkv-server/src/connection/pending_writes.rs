@@ -9,6 +9,13 @@ use std::task::Poll;
 use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
 use tierkv_format::Position;
+use tierkv_format::key::{get_position_slot, get_slot_positions};
+
+/// Returns the position that stands for every key of `slot`, any of which a Lua script may use.
+#[inline]
+pub(crate) fn get_slot_marker(slot: u16) -> Position {
+    *get_slot_positions(slot..=slot).end()
+}
 
 #[derive(Clone, Copy)]
 struct Write {
@@ -84,11 +91,13 @@ impl PendingWrites {
     #[inline]
     pub fn get_key_use(&self, position: Position) -> KeyUse {
         let Some((first_sequence, ..)) = self.keys.front() else { return KeyUse::None };
-        match self.by_position.get_or_init(|| self.index_keys()).get(&position) {
+        let by_position = self.by_position.get_or_init(|| self.index_keys());
+        let get_use = |position| match by_position.get(&position) {
             None => KeyUse::None,
             Some(key) if key.last_write_sequence >= Some(*first_sequence) => KeyUse::Written,
             Some(_) => KeyUse::Read,
-        }
+        };
+        get_use(position).max(get_use(get_slot_marker(get_position_slot(position))))
     }
 
     fn index_keys(&self) -> HashMap<Position, KeyCommands> {

@@ -10,7 +10,7 @@ pub(crate) enum WriteKind {
     Delete,
     /// Sets an expiry time, which can shorten or extend the life of data.
     Expiry,
-    /// `RENAME`, or a transaction that stores data and has commands of several kinds.
+    /// `RENAME`, a Lua script, or a transaction that stores data and has commands of several kinds.
     Mixed,
 }
 
@@ -28,7 +28,7 @@ impl WriteKind {
                 Self::Increment
             }
             PfAdd => Self::Increment,
-            Rename | RenameNx => Self::Mixed,
+            Rename | RenameNx | Eval | EvalSha => Self::Mixed,
             _ => Self::Store,
         }
     }

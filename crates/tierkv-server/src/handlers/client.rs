@@ -36,6 +36,8 @@ pub(super) const STATELESS_COMMANDS: [CommandId; 8] = [
     CommandId::Asking,
 ];
 
+pub(super) const DISPUTED_TIME_ERROR: &str = "UNAVAILABLE the clocks disagree; see `tierkv status`";
+
 /// The wait of an `AUTH` or `HELLO` whose address has sent too many wrong passwords.
 #[derive(Clone, Copy)]
 pub(crate) struct GuessWait {
@@ -129,11 +131,7 @@ pub(super) fn run_stateless_command(
         (CommandId::Ping, 1) => writer.write_simple("PONG"),
         (CommandId::Ping | CommandId::Echo, 2) => writer.write_bulk(arguments.get(1)),
         (CommandId::Ping, _) => return Err(CommandError::WrongArity("ping").into()),
-        (CommandId::Time, _) => {
-            writer.write_array_header(2);
-            writer.write_bulk((now_ms / 1000).to_string().as_bytes());
-            writer.write_bulk((now_ms % 1000 * 1000).to_string().as_bytes());
-        }
+        (CommandId::Time, _) => write_time(now_ms.saturating_mul(1000), writer),
         (CommandId::Select, _) => match parse_integer(arguments.get(1)) {
             Some(0) => writer.write_ok(),
             Some(_) => return Err(Refusal::Fixed("ERR DB index is out of range")),
@@ -144,6 +142,12 @@ pub(super) fn run_stateless_command(
         _ => return Err(Refusal::Fixed("ERR the command has no handler")),
     }
     Ok(())
+}
+
+pub(super) fn write_time(time_us: u64, writer: &mut ReplyWriter<'_>) {
+    writer.write_array_header(2);
+    writer.write_bulk((time_us / 1_000_000).to_string().as_bytes());
+    writer.write_bulk((time_us % 1_000_000).to_string().as_bytes());
 }
 
 impl Session {

@@ -17,6 +17,7 @@ mod lost_watches;
 mod proxy;
 pub(crate) mod read;
 mod read_transaction;
+mod scripts;
 mod topology;
 mod transaction;
 mod transaction_work;
@@ -40,6 +41,7 @@ pub(crate) use self::forwarded::LinkWatches;
 use self::library::Library;
 use self::lost_watches::WatchGuard;
 use self::proxy::Proxy;
+use self::scripts::{ScriptLookup, find_script_command};
 use self::transaction::{OpenTransaction, WatchedKeys};
 use crate::connection::{
     ClientChecks, HeldNamespace, LoadGate, ReleaseCondition, ReplyGate, ReplyQueue, Request,
@@ -105,6 +107,7 @@ pub(crate) struct Session {
     transaction: Option<Box<OpenTransaction>>,
     watched_keys: WatchedKeys,
     watch_guard: WatchGuard,
+    script_lookup: ScriptLookup,
     read_sequence: tierkv_engine::ReadSequence,
     /// A command without a key is running, and later commands wait for it.
     is_behind_barrier: bool,
@@ -152,6 +155,7 @@ impl Session {
             watched_keys: WatchedKeys::default(),
             read_sequence: Default::default(),
             watch_guard: WatchGuard::new(connect_time),
+            script_lookup: ScriptLookup::Idle,
             is_behind_barrier: false,
             waited_sequences: 0..0,
         }
@@ -191,6 +195,13 @@ impl Session {
             Err(refusal) => {
                 self.is_closing |= self.user.as_ref().is_some_and(User::is_revoked);
                 Err(refusal)
+            }
+            Ok(())
+                if let Some(index) = find_script_command(request)
+                    && let Some(result) =
+                        self.prepare_script(request, index, cache_guard).transpose() =>
+            {
+                result
             }
             Ok(()) if self.transaction.is_some() => self.start_in_transaction(request),
             Ok(()) if self.proxy.is_some() => self.start_proxied_command(request),
@@ -247,6 +258,8 @@ impl Session {
     fn start_other_command(&mut self, request: &Request<'_>) -> HandlerResult {
         match request.command.id {
             _ if request.command.is_write() => self.start_write(request),
+            CommandId::EvalRo => self.start_write(request),
+            CommandId::Script => self.start_script_command(request),
             CommandId::Once => self.start_once(request),
             CommandId::Erasure => self.start_erasure_query(request),
             CommandId::Prefetch => self.start_prefetch(request),
@@ -301,9 +314,7 @@ impl Session {
                 // `tierkv import` derives its TTLs and request IDs from `TIME`.
                 let time = self.worker.server.engine.get_time_source().get_time();
                 if id == CommandId::Time && time.is_disputed() {
-                    return Err(Refusal::Fixed(
-                        "UNAVAILABLE the clocks disagree; see `tierkv status`",
-                    ));
+                    return Err(Refusal::Fixed(client::DISPUTED_TIME_ERROR));
                 }
                 let now_ms = time.now_ms;
                 client::run_stateless_command(id, arguments, now_ms, &mut self.get_writer())?;

@@ -77,6 +77,7 @@ impl Session {
                 Ok(self.finish_immediate(request))
             }
             CommandId::Erase | CommandId::Import | CommandId::Once => self.queue_command(request),
+            _ if command.is_script() => self.queue_command(request),
             id if command.kind != CommandKind::Server || STATELESS_COMMANDS.contains(&id) => {
                 self.queue_command(request)
             }
@@ -163,8 +164,8 @@ impl Session {
         match transaction.slot {
             _ if is_watch_lost => return Ok(self.refuse_lost_watch(request, &transaction)),
             None => {
-                let now_ms = self.worker.server.env.get_unix_ms();
-                transaction.script.run_without_keys(now_ms, &mut self.get_writer());
+                let server = self.worker.server.clone();
+                transaction.script.run_without_keys(&server, &mut self.get_writer());
             }
             Some(slot) => {
                 let flow = match self.can_use_published_state(&transaction.script) {

@@ -1,6 +1,8 @@
 //! Bounds the time for which one transaction occupies its thread, by the stored bytes that it processes.
 
-use tierkv_commands::{Arguments, Command, CommandId, MAX_PATTERN_BYTES, parse_integer};
+use tierkv_commands::{
+    Arguments, Command, CommandId, MAX_PATTERN_BYTES, MAX_REPEATED_COUNT, parse_integer,
+};
 
 /// Copying this much takes about a second.
 pub(super) const MAX_WORK_BYTES: u64 = 4 << 30;
@@ -39,9 +41,9 @@ pub(super) fn estimate_work_bytes(
             let count = arguments.skip(2).iter().next().and_then(parse_integer).unwrap_or(1);
             // A negative count allows repeats, so the row does not bound it.
             let choice_count = count.min(row_bytes as i64).unsigned_abs();
-            let work_bytes = choice_count.saturating_mul(RANDOM_CHOICE_WORK_BYTES);
             // The command itself refuses a negative count of this size, without any work.
-            let is_refused = count < 0 && work_bytes > MAX_WORK_BYTES;
+            let is_refused = count < 0 && choice_count > MAX_REPEATED_COUNT as u64;
+            let work_bytes = choice_count.saturating_mul(RANDOM_CHOICE_WORK_BYTES);
             return if is_refused { 0 } else { work_bytes.min(MAX_WORK_BYTES) };
         }
         PfAdd => COMBINATION_FACTOR,

@@ -18,7 +18,7 @@ async fn start_cold_node(row_count: usize, disk_cache_bytes: u64) -> Node {
     start_cold_node_with_prefix("", row_count, disk_cache_bytes).await
 }
 
-async fn start_cold_node_with_prefix(
+pub async fn start_cold_node_with_prefix(
     prefix: &str,
     row_count: usize,
     disk_cache_bytes: u64,

@@ -9,7 +9,7 @@ use tokio::time::sleep;
 
 use crate::harness::{Deployment, Node, start_single_node};
 
-async fn store_settings(node: &Node, settings: StoredSettings) {
+pub async fn store_settings(node: &Node, settings: StoredSettings) {
     let apply = |record: &mut ClusterRecord| record.settings = settings.clone();
     let record = update_cluster_record(node.engine.get_env(), node.engine.get_store(), apply).await;
     node.engine.adopt_cluster_record(&record.unwrap()).unwrap();

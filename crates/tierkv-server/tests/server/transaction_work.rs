@@ -19,6 +19,7 @@ async fn transaction_that_processes_too_many_bytes_is_refused_whole() {
         ("HSET row count 2 other 2", 600, REFUSED, "$1"),
         ("HGET row count", 600, "*[$1 $1", "$1"),
         ("HRANDFIELD row -600000", 2, REFUSED, "$1"),
+        ("HRANDFIELD row -1000001", 2, "*[-ERR the command would process", "$1"),
         ("HSCAN row 0 MATCH absent", 600, REFUSED, "$1"),
         (&format!("HSCAN row 0 MATCH {}", "?".repeat(1000)), 20, REFUSED, "$1"),
     ] {

@@ -17,7 +17,7 @@ use crate::score::format_score;
 use crate::table::CommandId;
 
 /// Choosing this many members of a large collection takes about a second.
-const MAX_REPEATED_COUNT: usize = 1_000_000;
+pub const MAX_REPEATED_COUNT: usize = 1_000_000;
 
 fn list_distinct_members(members: Arguments<'_>) -> SmallVec<[&[u8]; 4]> {
     let mut members = SmallVec::from_iter(members.iter());

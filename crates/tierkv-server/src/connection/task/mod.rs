@@ -135,6 +135,7 @@ impl<T: Transport> Connection<T> {
                 )?;
             }
             has_progress |= self.poll_client_checks(context);
+            has_progress |= self.session.poll_script_fetch(context);
             has_progress |= self.session.load_gate.poll_wait(context);
             has_progress |= self.session.reply_gate.poll_wait(context);
             has_progress |= self.runner.poll_waits(context, &mut self.session);

@@ -5,19 +5,23 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tierkv_commands::{
-    Command, CommandId, CommandKind, Keyspace, OwnedArguments, Protocol, ReplyWriter, execute,
+    Arguments, Command, CommandId, CommandKind, Keyspace, OwnedArguments, Protocol, ReplyWriter,
+    ScriptCall, execute,
 };
 use tierkv_engine::{BlockPolicy, Transaction, WriteError};
 use tierkv_format::{KeyHasher, RequestId};
+use tierkv_lua::Outcome;
 use tierkv_runtime::{MemoryPool, Reservation};
 
 use super::keyspace::TransactionKeyspace;
+use super::script_runner::{EarlierRuns, ScriptRunner};
 use crate::failure::Failure;
 use crate::handlers::client::run_stateless_command;
 use crate::handlers::erasure::{run_erase, run_unblock};
 use crate::handlers::import::run_import;
 use crate::handlers::read::get_max_reply_bytes;
 use crate::handlers::transaction_work::{MAX_WORK_BYTES, TOO_MUCH_WORK, estimate_work_bytes};
+use crate::scripts::Scripts;
 
 /// A reply above this size counts against the client buffers while it waits for its commit.
 const LARGE_REPLY_BYTES: usize = 4 * 1024;
@@ -25,6 +29,8 @@ pub(crate) const REPLY_TOO_LARGE: &str = "ERR the command ran, but the reply to 
 /// A request record holds no stored data, so it gets this in place of a reply that has some.
 const APPLIED_REPLY: &str =
     "-APPLIED this request already ran, and its reply is not kept because it held stored data\r\n";
+/// The same for the error of a script, which may quote stored data.
+const FAILED_SCRIPT_REPLY: &str = "-ERR this request already ran; its script failed and changed nothing, and its error is not kept\r\n";
 
 pub(super) struct Step {
     pub command: &'static Command,
@@ -52,14 +58,24 @@ impl Step {
             run_unblock(arguments, keyspace.hasher, keyspace.transaction, writer);
         } else if self.command.kind == CommandKind::Server {
             self.run_stateless(now_ms, writer);
-        } else if self.command.is_move() {
-            // Dropping only the write to the destination would lose the source.
-            let policy = keyspace.transaction.set_block_policy(BlockPolicy::Refuse);
-            execute(self.command, arguments, keyspace, writer);
-            keyspace.transaction.set_block_policy(policy);
         } else {
-            execute(self.command, arguments, keyspace, writer);
+            run_data_command(self.command, arguments, keyspace, writer);
         }
+    }
+}
+
+pub(super) fn run_data_command(
+    command: &Command,
+    arguments: Arguments<'_>,
+    keyspace: &mut TransactionKeyspace<'_, '_>,
+    writer: &mut ReplyWriter<'_>,
+) {
+    // Dropping only the write to the destination would lose the source.
+    let policy =
+        command.is_move().then(|| keyspace.transaction.set_block_policy(BlockPolicy::Refuse));
+    execute(command, arguments, keyspace, writer);
+    if let Some(policy) = policy {
+        keyspace.transaction.set_block_policy(policy);
     }
 }
 
@@ -93,8 +109,15 @@ impl PendingReply {
         Self { protocol, is_transaction, is_recorded: request_id.is_some(), memory }
     }
 
-    pub fn create_evaluator(&self, steps: SmallVec<[Step; 1]>, hasher: KeyHasher) -> Evaluator {
+    pub fn create_evaluator(
+        &self,
+        steps: SmallVec<[Step; 1]>,
+        hasher: KeyHasher,
+        scripts: Option<Arc<Scripts>>,
+    ) -> Evaluator {
         Evaluator {
+            scripts,
+            earlier_runs: EarlierRuns::default(),
             steps,
             is_transaction: self.is_transaction,
             is_recorded: self.is_recorded,
@@ -104,9 +127,10 @@ impl PendingReply {
         }
     }
 
-    /// Returns whether the engine's reply needs no [`Self::finish_reply`].
+    /// Returns whether the engine's reply, if it is rendered already, needs no [`Self::finish_reply`].
     pub fn is_plain(&self) -> bool {
-        !self.is_recorded && self.memory.is_none()
+        !self.is_recorded
+            && self.memory.as_ref().is_none_or(|memory| memory.reservation.lock().is_none())
     }
 
     /// Releases the reservation, and returns the engine's `reply` in the connection's protocol.
@@ -133,10 +157,13 @@ pub(super) struct Evaluator {
     protocol: Protocol,
     hasher: KeyHasher,
     reply_memory: Option<Arc<ReplyMemory>>,
+    /// Present if a step runs a Lua script.
+    scripts: Option<Arc<Scripts>>,
+    earlier_runs: EarlierRuns,
 }
 
 impl Evaluator {
-    pub fn evaluate(&self, transaction: &mut Transaction) -> Vec<u8> {
+    pub fn evaluate(&mut self, transaction: &mut Transaction) -> Vec<u8> {
         let mut reply = Vec::new();
         let pool = self.reply_memory.as_ref().map(|memory| &memory.pool);
         // A repeat may come on a connection with another protocol.
@@ -175,7 +202,12 @@ impl Evaluator {
         reply
     }
 
-    fn run_steps(&self, transaction: &mut Transaction, writer: &mut ReplyWriter<'_>) {
+    fn run_steps(&mut self, transaction: &mut Transaction, writer: &mut ReplyWriter<'_>) {
+        let start_run = |scripts| ScriptRunner::start_run(scripts, &self.earlier_runs);
+        let mut runner = match self.scripts.as_deref().map(start_run).transpose() {
+            Ok(runner) => runner,
+            Err(reason) => return transaction.refuse_request(WriteError::TooLarge(reason)),
+        };
         if self.is_transaction {
             writer.write_array_header(self.steps.len());
         }
@@ -184,18 +216,28 @@ impl Evaluator {
         for step in &self.steps {
             let start = writer.get_length();
             let is_full = start > writer.get_max_reply_bytes();
-            if !is_full || step.command.kind != CommandKind::Read {
+            let mut outcome = None;
+            if let Some(runner) = runner.as_mut().filter(|_| step.command.is_script()) {
+                let call = ScriptCall::new(step.command, step.arguments.view());
+                outcome = Some(runner.run_on_keyspace(call, &mut keyspace, writer));
+            } else if !is_full || step.command.kind != CommandKind::Read {
                 step.run(&mut keyspace, writer);
             }
             if is_full {
                 writer.truncate(start);
                 writer.write_error(REPLY_TOO_LARGE);
             }
-            if self.is_recorded
-                && !step.command.is_reply_storable(step.arguments.view())
-                && writer.has_bulk_since(start)
-            {
-                keyspace.transaction.recorded_reply = Some(APPLIED_REPLY.into());
+            let may_hold_data = || match outcome {
+                Some(outcome) => outcome != Outcome::ReturnedNumbers,
+                None => {
+                    !step.command.is_reply_storable(step.arguments.view())
+                        && writer.has_bulk_since(start)
+                }
+            };
+            if self.is_recorded && may_hold_data() {
+                let has_failed = outcome == Some(Outcome::Failed) && !self.is_transaction;
+                let reply = if has_failed { FAILED_SCRIPT_REPLY } else { APPLIED_REPLY };
+                keyspace.transaction.recorded_reply = Some(reply.into());
             }
             work_bytes += estimate_work_bytes(
                 step.command,
@@ -206,8 +248,11 @@ impl Evaluator {
                 keyspace.transaction.refuse_request(WriteError::TooLarge(TOO_MUCH_WORK));
             }
             if keyspace.transaction.is_refused() {
-                return;
+                break;
             }
+        }
+        if let Some(runner) = runner {
+            runner.finish_run(&mut self.earlier_runs);
         }
     }
 }

@@ -1,0 +1,51 @@
+//! Bounds the time for which the scripts of one request occupy their thread.
+//!
+//! A step is one instruction, or similar work in a library function. The interpreter does not report
+//! the cost of an instruction such as the comparison of two long strings, so CPU time is a second
+//! lower bound of the step count. It affects only a script that runs for many milliseconds.
+
+use std::time::{Duration, Instant};
+
+use rustix::time::{ClockId, clock_gettime};
+
+pub const MAX_STEP_COUNT: u64 = 20_000_000;
+/// Copying this many bytes is one step.
+pub(crate) const BYTES_PER_STEP: usize = 64;
+/// [`MAX_STEP_COUNT`] steps take at most 500 ms.
+const MAX_NANOSECONDS_PER_STEP: u64 = 25;
+/// Reading the CPU time is a system call.
+const CPU_SAMPLE_INTERVAL: Duration = Duration::from_millis(5);
+
+/// The steps that scripts have used. All of them must run on one thread.
+#[derive(Clone, Copy, Default)]
+pub struct Budget {
+    step_count: u64,
+    last_sample_time: Option<Instant>,
+    first_cpu_time_ns: Option<u64>,
+}
+
+impl Budget {
+    pub fn get_step_count(&self) -> u64 {
+        self.step_count.min(MAX_STEP_COUNT)
+    }
+
+    pub fn add_steps(&mut self, step_count: u64) {
+        self.step_count = self.step_count.saturating_add(step_count);
+    }
+
+    pub(crate) fn is_exhausted(&self) -> bool {
+        self.step_count > MAX_STEP_COUNT
+    }
+
+    pub(crate) fn add_cpu_time(&mut self) {
+        let now = Instant::now();
+        if now - *self.last_sample_time.get_or_insert(now) < CPU_SAMPLE_INTERVAL {
+            return;
+        }
+        self.last_sample_time = Some(now);
+        let time = clock_gettime(ClockId::ThreadCPUTime);
+        let time_ns = time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64;
+        let used_ns = time_ns.saturating_sub(*self.first_cpu_time_ns.get_or_insert(time_ns));
+        self.step_count = self.step_count.max(used_ns / MAX_NANOSECONDS_PER_STEP);
+    }
+}

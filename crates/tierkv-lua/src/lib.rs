@@ -1,0 +1,65 @@
+//! A sandboxed Lua 5.1 interpreter for `EVAL`.
+//!
+//! This crate performs no I/O. [`run_script`] sends a script's commands to a [`Host`], which undoes
+//! them if the script fails. Each call starts from a copy of the heap that compilation left, so calls
+//! share no state. `journal/lua-scripts.md` has the design.
+
+mod budget;
+mod context;
+mod heap;
+mod interpreter;
+mod libraries;
+mod replies;
+mod shebang;
+mod state;
+
+use sha1::{Digest, Sha1};
+use tierkv_commands::{Arguments, Command, ReplyWriter};
+
+pub use self::budget::{Budget, MAX_STEP_COUNT};
+pub use self::interpreter::{check_script, run_script};
+
+/// The SHA-1 of a script's text, in lowercase hexadecimal.
+pub type ScriptDigest = [u8; 40];
+
+pub fn compute_digest(text: &[u8]) -> ScriptDigest {
+    let mut digest = [0; 40];
+    hex::encode_to_slice(Sha1::digest(text), &mut digest).expect("SHA-1 has 20 bytes");
+    digest
+}
+
+/// Accepts both cases.
+pub fn parse_digest(text: &[u8]) -> Option<ScriptDigest> {
+    let digest = ScriptDigest::try_from(text).ok()?;
+    digest.iter().all(u8::is_ascii_hexdigit).then(|| digest.map(|digit| digit.to_ascii_lowercase()))
+}
+
+/// The environment of one script call.
+pub trait Host {
+    /// Returns the error reply if the script must not run this command on these keys.
+    fn check_access(&self, command: &Command, arguments: Arguments<'_>)
+    -> Result<(), &'static str>;
+
+    /// Runs a command that passed [`Self::check_access`], and returns its work as a number of copied
+    /// bytes. `None` ends the script, which cannot catch that.
+    fn run_command(
+        &mut self,
+        command: &'static Command,
+        arguments: Arguments<'_>,
+        writer: &mut ReplyWriter<'_>,
+    ) -> Option<u64>;
+
+    /// Returns the seed of `math.random`.
+    fn create_seed(&mut self) -> u64;
+}
+
+/// How a script call ended. Its reply is written in each case.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// The reply holds only numbers, booleans, nulls and `OK`.
+    ReturnedNumbers,
+    /// The reply holds a string, which may be stored data.
+    ReturnedString,
+    /// The reply is an error, and the caller must undo the script's commands.
+    Failed,
+}

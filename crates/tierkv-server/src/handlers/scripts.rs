@@ -1,0 +1,258 @@
+//! `SCRIPT`, and the entry node's part of `EVAL` and `EVALSHA`.
+//!
+//! `EVALSHA` becomes `EVAL` before it is routed, so an owner needs no script of its own (U3).
+
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, try_join_all};
+use tierkv_cache::Guard;
+use tierkv_commands::{
+    ArgumentBuffer, CommandError, CommandId, MAX_SCRIPT_BYTES, Protocol, ReplyWriter, find_command,
+};
+use tierkv_format::Feature;
+use tierkv_lua::{ScriptDigest, check_script, parse_digest};
+use tierkv_runtime::instrument::record_probe;
+
+use super::write::ScriptRunner;
+use super::{Flow, HandlerResult, Refusal, Session, get_keyword, refuse_subcommand};
+use crate::connection::Request;
+use crate::failure::Failure;
+use crate::scripts::{LoadError, StoredScript};
+use crate::security::UserRole;
+use crate::server::Server;
+
+const NO_SCRIPT_ERROR: &str = "NOSCRIPT No matching script.";
+/// With this code, clients load the script again, which repairs it.
+const DAMAGED_SCRIPT_ERROR: &str = "NOSCRIPT The stored script is damaged; load it again.";
+const MAX_DIGEST_COUNT: usize = 100;
+/// The index of the command in `ONCE key request-id COMMAND`.
+const ONCE_COMMAND_INDEX: usize = 3;
+
+type FetchResult = Result<StoredScript, Failure>;
+
+/// The search for the script of an `EVALSHA`.
+#[derive(Default)]
+pub(super) enum ScriptLookup {
+    #[default]
+    Idle,
+    Fetching(Box<(ScriptDigest, BoxFuture<'static, FetchResult>)>),
+    Fetched(Box<(ScriptDigest, FetchResult)>),
+    /// The `EVAL` that replaces it is starting.
+    Expanded,
+}
+
+/// Returns the index of the name of the script command that `request` is or wraps.
+#[inline]
+pub(super) fn find_script_command(request: &Request<'_>) -> Option<usize> {
+    if request.command.id != CommandId::Once {
+        return request.command.is_script().then_some(0);
+    }
+    let name = request.arguments.skip(ONCE_COMMAND_INDEX).iter().next()?;
+    find_command(name)?.is_script().then_some(ONCE_COMMAND_INDEX)
+}
+
+async fn run_store_operation<T, E: Into<LoadError>>(
+    timeout: Duration,
+    operation: impl Future<Output = Result<T, E>>,
+) -> Result<T, Failure> {
+    let result = tokio::time::timeout(timeout, operation).await;
+    let result = result.map_err(|_| Failure::unavailable("the store of scripts timed out"))?;
+    result.map_err(|error| match error.into() {
+        LoadError::Store(error) => Failure::unavailable(&error.to_string()),
+        error => Failure::Invalid(error.to_string()),
+    })
+}
+
+fn fetch_script(server: &Server, digest: Option<ScriptDigest>) -> BoxFuture<'static, FetchResult> {
+    let Some(digest) = digest else { return Box::pin(async { Ok(StoredScript::Absent) }) };
+    let fetch = server.scripts.clone().fetch_script(digest);
+    Box::pin(run_store_operation(server.config.read_timeout.get(), fetch))
+}
+
+/// An error is the reply.
+fn require_text(script: StoredScript) -> Result<Bytes, &'static str> {
+    match script {
+        StoredScript::Intact(text) => Ok(text),
+        StoredScript::Damaged(_) => Err(DAMAGED_SCRIPT_ERROR),
+        StoredScript::Absent => Err(NO_SCRIPT_ERROR),
+    }
+}
+
+fn render_reply(protocol: Protocol, write: impl FnOnce(&mut ReplyWriter<'_>)) -> Vec<u8> {
+    let mut reply = Vec::new();
+    write(&mut ReplyWriter::new(&mut reply, protocol));
+    reply
+}
+
+impl Session {
+    /// Returns whether the fetch that blocks an `EVALSHA` has just ended.
+    #[inline]
+    pub fn poll_script_fetch(&mut self, context: &mut Context<'_>) -> bool {
+        let ScriptLookup::Fetching(fetch) = &mut self.script_lookup else { return false };
+        let Poll::Ready(result) = fetch.1.as_mut().poll(context) else { return false };
+        self.script_lookup = ScriptLookup::Fetched(Box::new((fetch.0, result)));
+        true
+    }
+
+    fn require_scripts(&self) -> HandlerResult<()> {
+        let is_enabled = self.worker.server.engine.get_features().contains(Feature::Scripts);
+        is_enabled.then_some(()).ok_or(Refusal::Fixed(
+            "ERR scripts are not enabled in this cluster's stored format; run tierkv upgrade",
+        ))
+    }
+
+    /// Prepares the script command at argument `index` of `request`, whose permission is checked.
+    /// Returns `None` if it continues like any command.
+    #[inline(never)]
+    pub(super) fn prepare_script(
+        &mut self,
+        request: &Request<'_>,
+        index: usize,
+        cache_guard: &Guard,
+    ) -> HandlerResult<Option<Flow>> {
+        if self.is_link() {
+            return Ok(None);
+        }
+        self.require_scripts()?;
+        let hasher = self.worker.server.key_hasher;
+        let call = match index {
+            0 => *request,
+            _ => Request::resolve(request.arguments.skip(index), hasher, request.batch)?,
+        };
+        if let id @ (CommandId::EvalSha | CommandId::EvalShaRo) = call.command.id {
+            let Some(text) = self.find_script_text(call.arguments.get(1))? else {
+                return Ok(Some(Flow::Blocked));
+            };
+            let name: &[u8] = if id == CommandId::EvalSha { b"EVAL" } else { b"EVAL_RO" };
+            let (count, size_bytes) = (request.arguments.len(), request.arguments.get_size_bytes());
+            let mut buffer = ArgumentBuffer::with_capacity(count, size_bytes + text.len());
+            let prefix = request.arguments.take(index).iter().chain([name, &text]);
+            prefix.chain(call.arguments.skip(2).iter()).for_each(|argument| buffer.push(argument));
+            let expanded = Request::resolve(buffer.view(), hasher, request.batch)?;
+            self.script_lookup = ScriptLookup::Expanded;
+            let flow = self.start_command(&expanded, cache_guard);
+            self.script_lookup = ScriptLookup::Idle;
+            return Ok(Some(flow));
+        } else if !matches!(self.script_lookup, ScriptLookup::Expanded) {
+            self.worker.server.scripts.add_evaluated_text(call.arguments.get(1));
+        }
+        if call.key_count > 0 || self.is_in_transaction() {
+            return Ok(None);
+        } else if index > 0 {
+            return Err(Refusal::Fixed("ERR ONCE needs a script that declares a key"));
+        }
+        let scripts = self.worker.server.scripts.clone();
+        let mut runner = ScriptRunner::new(&scripts);
+        runner.run_without_keys(call.command, call.arguments, &mut self.get_writer());
+        Ok(Some(self.finish_immediate(request)))
+    }
+
+    /// Returns `None` while the script is being fetched.
+    fn find_script_text(&mut self, digest: &[u8]) -> HandlerResult<Option<Bytes>> {
+        let digest = parse_digest(digest).ok_or(Refusal::Fixed(NO_SCRIPT_ERROR))?;
+        let (server, lookup) = (&self.worker.server, std::mem::take(&mut self.script_lookup));
+        if let Some(text) = server.scripts.get_cached_text(&digest) {
+            return Ok(Some(text));
+        }
+        self.script_lookup = match lookup {
+            ScriptLookup::Fetched(fetch) if fetch.0 == digest => {
+                let refuse = |failure: Failure| Refusal::Formatted(failure.describe(0).to_string());
+                return require_text(fetch.1.map_err(refuse)?).map(Some).map_err(Refusal::Fixed);
+            }
+            ScriptLookup::Fetching(fetch) if fetch.0 == digest => ScriptLookup::Fetching(fetch),
+            _ => {
+                record_probe("server.script_fetched");
+                ScriptLookup::Fetching(Box::new((digest, fetch_script(server, Some(digest)))))
+            }
+        };
+        Ok(None)
+    }
+
+    pub(super) fn start_script_command(&mut self, request: &Request<'_>) -> HandlerResult {
+        self.require_scripts()?;
+        match (&*get_keyword(request.arguments, 1), request.arguments.len()) {
+            ("load", 3) => self.start_script_load(request),
+            ("exists", 3..) => self.start_script_search(request),
+            ("show", 3) => self.start_script_display(request),
+            ("flush", 2..) => self.start_script_flush(request),
+            // A script ends by itself within its limit on steps.
+            ("kill", 2) => Err(Refusal::Fixed("NOTBUSY No scripts in execution right now.")),
+            (subcommand, _) => {
+                let supported = ["load", "exists", "show", "flush", "kill"];
+                Err(refuse_subcommand("script", subcommand, &supported))
+            }
+        }
+    }
+
+    fn start_script_load(&mut self, request: &Request<'_>) -> HandlerResult {
+        self.require_role(UserRole::Write, "script|load")?;
+        let text = request.arguments.get(2);
+        if text.len() > MAX_SCRIPT_BYTES {
+            return Err(CommandError::ScriptTooLarge.into());
+        }
+        Ok(self.start_behind_barrier(request, |worker, protocol| {
+            let text = Bytes::copy_from_slice(text);
+            async move {
+                if let Err(error) = check_script(&text) {
+                    return Ok(render_reply(protocol, |writer| writer.write_error(error)));
+                }
+                let Server { scripts, config, .. } = &*worker.server;
+                let load = scripts.load_script(text);
+                let digest = run_store_operation(config.write_timeout.get(), load).await?;
+                Ok(render_reply(protocol, |writer| writer.write_bulk(&digest)))
+            }
+        }))
+    }
+
+    /// It ignores the scripts of `EVAL`, which the client's other connections may not find.
+    fn start_script_search(&mut self, request: &Request<'_>) -> HandlerResult {
+        let digests = request.arguments.skip(2);
+        if digests.len() > MAX_DIGEST_COUNT {
+            let message = format!("ERR SCRIPT EXISTS takes up to {MAX_DIGEST_COUNT} digests");
+            return Err(Refusal::Formatted(message));
+        }
+        Ok(self.start_behind_barrier(request, |worker, protocol| {
+            let fetch = |digest| fetch_script(&worker.server, parse_digest(digest));
+            let fetches = try_join_all(digests.iter().map(fetch));
+            async move {
+                let scripts = fetches.await?;
+                Ok(render_reply(protocol, |writer| {
+                    writer.write_array_header(scripts.len());
+                    for script in scripts {
+                        writer.write_integer(require_text(script).is_ok().into());
+                    }
+                }))
+            }
+        }))
+    }
+
+    fn start_script_display(&mut self, request: &Request<'_>) -> HandlerResult {
+        let digest = parse_digest(request.arguments.get(2));
+        Ok(self.start_behind_barrier(request, |worker, protocol| async move {
+            let script = fetch_script(&worker.server, digest).await?;
+            Ok(render_reply(protocol, |writer| match require_text(script) {
+                Ok(text) => writer.write_bulk(&text),
+                Err(error) => writer.write_error(error),
+            }))
+        }))
+    }
+
+    fn start_script_flush(&mut self, request: &Request<'_>) -> HandlerResult {
+        const FLUSH_TIMEOUT: Duration = Duration::from_secs(30);
+        self.require_role(UserRole::Admin, "script|flush")?;
+        let mode = (request.arguments.len(), &*get_keyword(request.arguments, 2));
+        if !matches!(mode, (2, _) | (3, "sync" | "async")) {
+            return Err(Refusal::Fixed("ERR SCRIPT FLUSH only support SYNC|ASYNC option"));
+        }
+        Ok(self.start_behind_barrier(request, |worker, protocol| async move {
+            let flush = run_store_operation(FLUSH_TIMEOUT, worker.server.scripts.flush_scripts());
+            flush.await.map_err(|failure| {
+                let cause = failure.describe(0);
+                Failure::Invalid(format!("SCRIPT FLUSH may be incomplete, so repeat it: {cause}"))
+            })?;
+            Ok(render_reply(protocol, |writer| writer.write_ok()))
+        }))
+    }
+}

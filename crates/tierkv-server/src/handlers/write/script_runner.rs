@@ -1,0 +1,171 @@
+//! Runs Lua scripts on a transaction, and decides which commands and keys they may use (U1, U2).
+
+use tierkv_commands::{Arguments, Command, CommandId, CommandKind, ReplyWriter, ScriptCall};
+use tierkv_format::get_slot;
+use tierkv_lua::{Budget, Host, MAX_STEP_COUNT, Outcome, run_script};
+use tierkv_runtime::instrument::{is_bug_planted, record_probe};
+
+use super::evaluator::run_data_command;
+use super::keyspace::TransactionKeyspace;
+use crate::handlers::client::{DISPUTED_TIME_ERROR, run_stateless_command, write_time};
+use crate::handlers::transaction_work::estimate_work_bytes;
+use crate::scripts::Scripts;
+
+/// A request runs once more for each level of undeclared keys that name other undeclared keys.
+const MAX_RUN_COUNT: u32 = 32;
+const MAX_TOTAL_STEP_COUNT: u64 = 2 * MAX_STEP_COUNT;
+/// The limit on the undeclared keys of one request, each of which also counts the memory of its load.
+const MAX_UNDECLARED_BYTES: usize = 8 << 20;
+const LOAD_OVERHEAD_BYTES: usize = 512;
+const SAVEPOINT_STEPS_PER_KEY: u64 = 10;
+const UNDECLARED_KEYS_ERROR: &str =
+    "the script uses too many keys that it does not declare; pass them in KEYS";
+
+/// What the discarded runs of one request have used.
+#[derive(Default)]
+pub(super) struct EarlierRuns {
+    run_count: u32,
+    step_count: u64,
+    undeclared_bytes: usize,
+}
+
+/// Runs the scripts of one run of a request, which share their limits.
+pub(crate) struct ScriptRunner<'a> {
+    scripts: &'a Scripts,
+    budget: Budget,
+    undeclared_bytes: usize,
+}
+
+impl<'a> ScriptRunner<'a> {
+    pub fn new(scripts: &'a Scripts) -> Self {
+        Self { scripts, budget: Budget::default(), undeclared_bytes: 0 }
+    }
+
+    /// An error is the reason why the request must not run again.
+    pub(super) fn start_run(
+        scripts: &'a Scripts,
+        earlier: &EarlierRuns,
+    ) -> Result<Self, &'static str> {
+        let EarlierRuns { run_count, step_count, undeclared_bytes } = *earlier;
+        if run_count >= MAX_RUN_COUNT
+            || step_count > MAX_TOTAL_STEP_COUNT
+            || undeclared_bytes > MAX_UNDECLARED_BYTES
+        {
+            return Err(UNDECLARED_KEYS_ERROR);
+        }
+        Ok(Self { undeclared_bytes, ..Self::new(scripts) })
+    }
+
+    pub(super) fn finish_run(self, earlier: &mut EarlierRuns) {
+        earlier.run_count += 1;
+        earlier.step_count += self.budget.get_step_count();
+        earlier.undeclared_bytes = self.undeclared_bytes;
+    }
+
+    pub fn run_without_keys(
+        &mut self,
+        command: &Command,
+        arguments: Arguments<'_>,
+        writer: &mut ReplyWriter<'_>,
+    ) {
+        let mut host =
+            ScriptHost { scripts: self.scripts, keyspace: None, undeclared_bytes: &mut 0 };
+        run_script(ScriptCall::new(command, arguments), &mut host, &mut self.budget, writer);
+    }
+
+    pub(super) fn run_on_keyspace(
+        &mut self,
+        call: ScriptCall<'_>,
+        keyspace: &mut TransactionKeyspace<'_, '_>,
+        writer: &mut ReplyWriter<'_>,
+    ) -> Outcome {
+        let Self { scripts, budget, undeclared_bytes } = self;
+        let savepoint = keyspace.transaction.create_savepoint();
+        budget.add_steps(savepoint.get_key_count() as u64 * SAVEPOINT_STEPS_PER_KEY);
+        let mut host = ScriptHost { scripts, keyspace: Some(keyspace), undeclared_bytes };
+        let outcome = run_script(call, &mut host, budget, writer);
+        if outcome == Outcome::Failed && !is_bug_planted("failed_script_keeps_writes") {
+            record_probe("server.script_rolled_back");
+            keyspace.transaction.roll_back(savepoint);
+        }
+        outcome
+    }
+}
+
+struct ScriptHost<'a, 'k, 't> {
+    scripts: &'a Scripts,
+    /// Absent if the request has no key, and so no slot.
+    keyspace: Option<&'a mut TransactionKeyspace<'k, 't>>,
+    undeclared_bytes: &'a mut usize,
+}
+
+impl Host for ScriptHost<'_, '_, '_> {
+    /// Every command and key of a script passes this check, whether the key is declared or not.
+    /// A script that may write needs the role `write`, and no allowed command needs more.
+    fn check_access(
+        &self,
+        command: &Command,
+        arguments: Arguments<'_>,
+    ) -> Result<(), &'static str> {
+        use CommandId::{Echo, Ping, Select, Time};
+        if command.kind == CommandKind::Server && !matches!(command.id, Echo | Ping | Select | Time)
+        {
+            return Err("ERR This command is not allowed from script");
+        }
+        command.get_keys(arguments).try_for_each(|key| match &self.keyspace {
+            None => Err("ERR a script that uses keys must declare one, which selects its slot"),
+            Some(keyspace) if get_slot(key) == keyspace.transaction.get_slot() => Ok(()),
+            Some(_) => Err("ERR Script attempted to access keys that do not hash to the same slot"),
+        })
+    }
+
+    fn run_command(
+        &mut self,
+        command: &'static Command,
+        arguments: Arguments<'_>,
+        writer: &mut ReplyWriter<'_>,
+    ) -> Option<u64> {
+        if command.kind == CommandKind::Server {
+            self.run_keyless_command(command.id, arguments, writer);
+            return Some(0);
+        }
+        let keyspace = self.keyspace.as_mut()?;
+        if command.needs_old_value(arguments) {
+            for key in command.get_keys(arguments) {
+                if !keyspace.transaction.require_input(keyspace.hasher.hash_key(key)) {
+                    record_probe("server.script_reads_undeclared_key");
+                    *self.undeclared_bytes += key.len() + LOAD_OVERHEAD_BYTES;
+                    (*self.undeclared_bytes <= MAX_UNDECLARED_BYTES).then_some(())?;
+                }
+            }
+        }
+        run_data_command(command, arguments, keyspace, writer);
+        let row_bytes = std::mem::take(&mut keyspace.max_row_bytes);
+        (!keyspace.transaction.is_refused())
+            .then(|| estimate_work_bytes(command, arguments, row_bytes))
+    }
+
+    fn create_seed(&mut self) -> u64 {
+        self.scripts.engine.get_env().next_u64()
+    }
+}
+
+impl ScriptHost<'_, '_, '_> {
+    fn run_keyless_command(
+        &self,
+        id: CommandId,
+        arguments: Arguments<'_>,
+        writer: &mut ReplyWriter<'_>,
+    ) {
+        let time = match &self.keyspace {
+            Some(keyspace) => keyspace.transaction.time.get_bounds(),
+            None => self.scripts.engine.get_time_source().get_time(),
+        };
+        match id {
+            CommandId::Time if time.is_disputed() => writer.write_error(DISPUTED_TIME_ERROR),
+            CommandId::Time => write_time(self.scripts.create_time_us(time.now_ms), writer),
+            _ => run_stateless_command(id, arguments, time.now_ms, writer)
+                .unwrap_or_else(|refusal| writer.write_error(refusal)),
+        }
+    }
+}
