@@ -3,6 +3,7 @@
 #![forbid(unsafe_code)]
 
 mod durable_file;
+mod erasure_case;
 mod export;
 mod export_manifest;
 mod export_scan;
@@ -16,6 +17,7 @@ mod snapshot_file;
 mod sorter;
 mod warm;
 
+pub use erasure_case::{CaseOptions, EraseSummary, ErasureReport, check_case, erase_case};
 pub use export::export_cluster;
 pub use generate::{GenerateOptions, generate_runs};
 pub use import::{

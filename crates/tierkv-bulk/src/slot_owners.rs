@@ -42,6 +42,23 @@ pub fn parse_features(info: &redis::InfoDict) -> Option<FeatureSet> {
     info.get("tierkv_features").map(FeatureSet::from_bits)
 }
 
+pub struct ClusterIdentity {
+    pub id: String,
+    pub store_location: String,
+}
+
+/// `info` is the reply of `address` to `INFO server`.
+pub fn parse_identity(info: &redis::InfoDict, address: &str) -> Result<ClusterIdentity> {
+    let (id, store_location) =
+        (info.get("tierkv_cluster_id").zip(info.get("tierkv_store_location")))
+            .with_context(|| format!("{address} does not run tierkv 0.2.0 or later"))?;
+    Ok(ClusterIdentity { id, store_location })
+}
+
+pub fn describe_error(error: &redis::ServerError) -> String {
+    format!("{} {}", error.code(), error.details().unwrap_or_default())
+}
+
 /// Returns whether a command that failed with `error` may succeed on the current owner.
 pub fn is_transient(error: &anyhow::Error) -> bool {
     error.is::<std::io::Error>()

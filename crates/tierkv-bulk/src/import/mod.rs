@@ -29,7 +29,7 @@ mod state;
 mod state_lock;
 mod summary;
 mod table_formats;
-mod text;
+pub(crate) mod text;
 
 use std::sync::mpsc::sync_channel;
 

@@ -5,14 +5,17 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail};
 use redis::Value;
 use tierkv_format::Feature;
 
 use super::chunk::{BadRow, Chunk, Origin, Transaction};
 use super::state::{ImportState, Target};
 use super::summary::{ImportSummary, RowOutcome};
-use crate::slot_owners::{Connect, OwnerMap, RETRIED_CODES, parse_features};
+use crate::slot_owners::{
+    ClusterIdentity, Connect, OwnerMap, RETRIED_CODES, describe_error, parse_features,
+    parse_identity,
+};
 
 const CONNECTIONS_PER_NODE: u16 = 4;
 const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -89,10 +92,8 @@ impl<'a> Sender<'a> {
     pub fn fetch_target(&self, restores_erased: bool) -> Result<Target> {
         let mut connection = (self.connect)(&self.seed_address, REPLY_TIMEOUT)?;
         let info: redis::InfoDict = redis::cmd("INFO").arg("server").query(&mut connection)?;
-        let (cluster_id, store_location) = (info
-            .get("tierkv_cluster_id")
-            .zip(info.get("tierkv_store_location")))
-        .with_context(|| format!("{} does not run tierkv 0.2.0 or later", self.seed_address))?;
+        let ClusterIdentity { id: cluster_id, store_location } =
+            parse_identity(&info, &self.seed_address)?;
         // `tierkv upgrade` enables the feature only once no earlier release runs.
         let is_upgraded =
             parse_features(&info).is_some_and(|features| features.contains(Feature::EraseBlocks));
@@ -289,10 +290,6 @@ impl<'a> Sender<'a> {
         }
         Ok(())
     }
-}
-
-fn describe_error(error: &redis::ServerError) -> String {
-    format!("{} {}", error.code(), error.details().unwrap_or_default())
 }
 
 fn interpret_replies(transaction: &Transaction, mut replies: Vec<Value>) -> Outcome {

@@ -5,6 +5,7 @@ mod bulk;
 mod client;
 mod cluster_settings;
 mod dev;
+mod erase;
 mod generate;
 mod init;
 mod ledger_key;
@@ -66,6 +67,10 @@ enum Command {
     Warm(bulk::WarmArgs),
     /// Write a snapshot of each namespace to Parquet files
     Export(bulk::ExportArgs),
+    /// Erase a list of keys as one case, and save the receipts
+    Erase(erase::EraseArgs),
+    /// Check the receipts of a case, and print a report. Fails unless all are complete
+    ErasureReport(erase::CaseArgs),
     /// Run the fraud-scoring job against a Redis-protocol server or cluster, and check every answer
     Bench(Box<tierkv_bench::Args>),
     /// Build a checkable data set of any size into a new cluster, for `bench --generated`
@@ -119,6 +124,8 @@ pub fn run_command(arguments: Vec<OsString>) -> Result<()> {
         Command::Migrate(args) => block_on(migrate::run_migrate(args)),
         Command::Warm(args) => bulk::run_warm(&args),
         Command::Export(args) => block_on(bulk::run_export(args)),
+        Command::Erase(args) => erase::run_erase(&args),
+        Command::ErasureReport(args) => erase::run_erasure_report(&args),
         Command::Bench(args) => tierkv_bench::run(*args),
         Command::Generate(args) => generate::run_generate(args),
         Command::Check(args) => tierkv_check::run(&args),

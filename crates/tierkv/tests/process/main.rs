@@ -10,6 +10,7 @@ mod differential;
 mod durability;
 mod erase_blocks;
 mod erasure;
+mod erasure_case;
 mod generate;
 mod harness;
 mod ledger_key;
