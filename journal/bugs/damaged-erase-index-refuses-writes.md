@@ -1,7 +1,8 @@
 # Damage to both records of an `ERASE` refuses writes, and its repair ends the block
 
-- State: open
+- State: fixed
 - Found by: a test on real processes
+- Test: `crates/tierkv-admin/tests/admin/erase_blocks.rs`
 
 ## Symptom
 
@@ -14,4 +15,8 @@ That segment holds the erase index and the ledger entries of its own range. With
 
 ## Fix
 
-None. Restore the object, or drop it and repeat the erasures, as the repair's plan says. A segment that holds only the index would separate the two records in runs.
+A run now gives its erase index segments of its own (B4), at one more PUT for each flush or merge that has an `ERASE`.
+
+A log still holds both records, and two objects can be lost. The repair then lists its dropped ranges in the manifest, and their keys count as erased at the repair (B7).
+A log's digest limits that to the keys that it erased. The reply is `CORRUPT`, because clients treat `ERASED` as final, and without a filter most such keys were never erased.
+Keeping the ranges as damage in the tree was not built: recorded damage stops erasure and the collection of orphans.

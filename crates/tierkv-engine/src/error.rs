@@ -66,6 +66,11 @@ pub enum WriteError {
          written, deleted or erased"
     )]
     BlockedByOwnDelete,
+    #[error(
+        "a repair dropped the records that show whether a written key was erased; it is refused \
+         until erase_block has passed, or until TIERKV UNBLOCK or `tierkv repair --end-erase-blocks`"
+    )]
+    PossiblyErased,
     #[error("this request ID was used with other arguments")]
     IdMismatch,
     #[error(transparent)]

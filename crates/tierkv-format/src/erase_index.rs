@@ -1,6 +1,7 @@
 //! The stored erase index: copies of the entries of ERASE, at the start of their namespace. See
 //! `crates/tierkv-format/formats/ledger.md`.
 
+use std::mem::discriminant;
 use std::ops::RangeInclusive;
 
 use bytes::Buf;
@@ -38,6 +39,10 @@ impl EraseIndexRange {
         self.first_position..=self.get_position(u32::MAX)
     }
 
+    pub fn get_copy_position(self, entry_key: EntryKey) -> Position {
+        self.get_position((&entry_key.get_digest()[4..]).get_u32_le())
+    }
+
     /// The copy's key has the slot of `entry_key`, so that a repair can restore a lost entry.
     pub fn create_copy(
         self,
@@ -48,8 +53,7 @@ impl EraseIndexRange {
         let (digest, mut bytes) = (entry_key.get_digest(), [origin as u8; 19]);
         bytes[..16].copy_from_slice(&digest);
         bytes[16..18].copy_from_slice(&entry_key.view().get_slot().to_le_bytes());
-        let position = self.get_position((&digest[4..]).get_u32_le());
-        entry.to_record(Key { position, bytes: &bytes })
+        entry.to_record(Key { position: self.get_copy_position(entry_key), bytes: &bytes })
     }
 }
 
@@ -66,6 +70,36 @@ pub fn parse_erase_key(key: Key<'_>) -> Option<(EntryKey, Option<CopyOrigin>)> {
         _ => return None,
     };
     Some((EntryKey::new(slot, *digest, Deletion::Erase), origin))
+}
+
+/// Ends the segments of a run so that none has both an entry of ERASE and a copy (B4).
+#[derive(Clone, Copy, Default)]
+pub enum SegmentContent {
+    #[default]
+    Other,
+    Entries,
+    /// Such a segment ends with the erase index, so that its loss hides no later key.
+    Copies {
+        last_position: Position,
+    },
+}
+
+impl SegmentContent {
+    /// Records the next key of the run. Returns whether it must start a new segment.
+    #[inline]
+    pub fn add_key(&mut self, key: Key<'_>) -> bool {
+        let former = *self;
+        *self = match (parse_erase_key(key), former) {
+            (Some((_, Some(_))), _) => {
+                let range = EraseIndexRange { first_position: key.position };
+                Self::Copies { last_position: *range.get_positions().end() }
+            }
+            (Some((_, None)), _) => Self::Entries,
+            (None, Self::Copies { last_position }) if key.position > last_position => Self::Other,
+            (None, _) => return false,
+        };
+        !matches!(former, Self::Other) && discriminant(&former) != discriminant(self)
+    }
 }
 
 #[cfg(test)]

@@ -17,6 +17,7 @@ pub mod id;
 pub mod ingest;
 pub mod key;
 pub mod ledger;
+pub mod lost_erasures;
 pub mod manifest;
 pub mod paged;
 pub mod receipt;

@@ -8,6 +8,7 @@ use crate::error::FormatError;
 use crate::features::FeatureSet;
 use crate::ingest::IngestInfo;
 use crate::ledger::LedgerInfo;
+use crate::lost_erasures::LostRange;
 use crate::segment::PositionDigest;
 use crate::stream::{Attachment, StreamLocation};
 use crate::{SegmentInfo, StreamId, TreeManifest};
@@ -150,6 +151,9 @@ pub struct Manifest {
     /// The revision of the cluster record whose settings the writer of this manifest used (B5).
     #[prost(uint64, tag = "70")]
     pub settings_revision: u64,
+    /// Where a repair may have dropped both records of an ERASE (B7).
+    #[prost(message, repeated, tag = "71")]
+    pub lost_erasures: Vec<LostRange>,
 }
 
 impl Manifest {

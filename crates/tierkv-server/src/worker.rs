@@ -222,6 +222,7 @@ impl Worker {
             }
             WriteError::QueueFull => Failure::WriteQueueFull,
             WriteError::Erased => Failure::Erased,
+            WriteError::PossiblyErased => Failure::Corrupt(error.to_string()),
             WriteError::Read(error) => self.convert_read_error(guard, error).await,
             WriteError::Indeterminate => {
                 Failure::Indeterminate("ownership was lost during the commit")

@@ -4,10 +4,11 @@ use std::ops::RangeInclusive;
 
 use futures::future::try_join_all;
 use tierkv_format::erase_index::parse_erase_key;
-use tierkv_format::{Position, Record, RecordKind};
+use tierkv_format::segment::DamageFilter;
+use tierkv_format::{DamageInfo, Position, Record, RecordKind};
 use tierkv_store::Priority;
 
-use crate::error::ReadError;
+use crate::error::{ReadError, catch_damage};
 use crate::merge::{DamagePolicy, Merger, Status};
 use crate::source::Access;
 use crate::tree::Tree;
@@ -59,6 +60,20 @@ impl Tree {
             }
         }
         Ok(LedgerPage { records, next })
+    }
+
+    /// Returns each damaged range that is not dropped, with its filter if that is readable.
+    pub async fn load_damage_filters(
+        &self,
+    ) -> Result<Vec<(DamageInfo, Option<DamageFilter>)>, ReadError> {
+        let mut ranges = Vec::new();
+        for range in self.runs.iter().flat_map(|run| &run.damage) {
+            if !range.info.is_dropped {
+                catch_damage(range.load_filter(&self.source, Access::COMPACTION).await)?;
+                ranges.push((range.info, range.get_filter().cloned()));
+            }
+        }
+        Ok(ranges)
     }
 
     /// Returns a merger for the first page of `positions`, and the start of the next page.

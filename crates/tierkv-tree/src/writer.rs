@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tierkv_format::erase_index::SegmentContent;
 use tierkv_format::segment::BlockRecords;
 use tierkv_format::{
     Compression, DamageInfo, FormatError, ObjectInfo, Record, RecordRef, RunIndex, RunPart,
@@ -217,6 +218,7 @@ pub(crate) struct RunWriter {
     options: SegmentOptions,
     segment_bytes: usize,
     builder: Option<SegmentBuilder>,
+    content: SegmentContent,
     digest: RecordDigest,
     heats: Vec<u8>,
     /// The size of the records in `builder` before compression.
@@ -271,6 +273,7 @@ impl RunWriter {
             uploader,
             options,
             builder: None,
+            content: SegmentContent::default(),
             digest: RecordDigest::default(),
             heats: Vec::new(),
             record_bytes: 0,
@@ -288,7 +291,7 @@ impl RunWriter {
     /// Adds the next record. `heat` tells the SSD cache how much the row is worth keeping.
     #[inline]
     pub async fn add(&mut self, record: RecordRef<'_>, heat: u8) -> Result<(), ReadError> {
-        if self.record_bytes >= self.segment_bytes
+        if (self.content.add_key(record.get_key()) || self.record_bytes >= self.segment_bytes)
             && self.builder.as_ref().and_then(SegmentBuilder::get_last_position)
                 != Some(record.get_position())
         {

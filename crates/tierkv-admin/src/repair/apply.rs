@@ -141,6 +141,12 @@ impl Admin {
         self.repair_content(plan, options, allocator.clone(), &mut manifest).await?;
         if resets_clock {
             self.reset_clock(&mut manifest, allocator, now_ms).await?;
+            for range in &mut manifest.lost_erasures {
+                range.repair_ms = range.repair_ms.min(now_ms);
+            }
+        }
+        if options.ends_erase_blocks {
+            manifest.lost_erasures.clear();
         }
         // The repaired runs need another erasure merge, and may lack entries of the deletion ledger.
         manifest.erasure_progress = None;
@@ -268,6 +274,9 @@ impl Admin {
         if options.drops_damaged {
             for run in tree.list_provisional_runs() {
                 tree = tree.apply(&run.confirm_damage())?;
+            }
+            if plan.may_lose_erasures {
+                self.record_lost_erasures(plan, &tree, manifest).await?;
             }
             tree =
                 tree.apply(&tree.drop_damage(|range| !plan.restorable.contains(&range.object)))?;

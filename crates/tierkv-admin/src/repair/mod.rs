@@ -7,6 +7,7 @@ mod apply;
 mod clock_reset;
 mod erase_entries;
 mod loss_check;
+mod lost_erasures;
 mod lost_manifest;
 mod stream_salvage;
 mod unnamed_streams;
@@ -40,8 +41,6 @@ const CONFIRMATION_DELAY: Duration = Duration::from_secs(1);
 const ACCEPTED_LOSS_STEP: &str = "accept that its last writes may be LOST, and keys that they deleted may \
     RETURN: repeat the last deletes and erasures. Earlier exports then need --accept-lost-deletes, and \
     receipts are pending until the next erasure cycle";
-const LOST_BLOCKS_STEP: &str = "keep erased keys blocked, unless only the damaged objects recorded \
-    their ERASE: repeat the erasures that those may have held";
 
 #[derive(Clone, Debug, Default)]
 pub struct RepairOptions {
@@ -55,6 +54,8 @@ pub struct RepairOptions {
     pub trusts_logs: bool,
     /// Lowers a namespace clock that is in the future.
     pub resets_clock: bool,
+    /// Admits writes of the keys whose ERASE may have lost all its records.
+    pub ends_erase_blocks: bool,
 }
 
 impl RepairOptions {
@@ -84,6 +85,8 @@ struct NamespacePlan {
     damage_bounds: Vec<DamageBound>,
     /// How far the namespace clock is in the future.
     clock_lead_ms: Option<u64>,
+    /// Dropping the damage may lose every record of an ERASE.
+    may_lose_erasures: bool,
 }
 
 impl NamespacePlan {
@@ -178,6 +181,7 @@ impl NamespacePlan {
             Some(_) => {
                 options.accepts_rollback
                     || (options.resets_clock && self.clock_lead_ms.is_some())
+                    || self.ends_recorded_blocks(options)
                     || self.has_lost_commit()
                     || self.is_salvaged
                     || self.continuation.void_index.is_some()
@@ -190,12 +194,15 @@ impl NamespacePlan {
 
     fn describe_steps(&self, options: &RepairOptions) -> Vec<String> {
         let Some(base) = &self.base else {
-            return vec![if options.drops_damaged {
-                "both manifest objects are lost: recreate the namespace EMPTY, dropping all of its keys and erase blocks"
+            let step = if options.drops_damaged {
+                "both manifest objects are lost: recreate the namespace EMPTY, dropping all of its keys"
             } else {
                 "both manifest objects are lost: it stays unavailable unless --drop-damaged empties it"
-            }
-            .to_owned()];
+            };
+            return [step.to_owned()]
+                .into_iter()
+                .chain(self.describe_block_step(options))
+                .collect();
         };
         let outcome = match options.drops_damaged {
             true => "DROP the affected keys, which then read as absent",
@@ -276,9 +283,7 @@ impl NamespacePlan {
                 }
             });
         }
-        if options.drops_damaged && self.has_loss() {
-            steps.push(LOST_BLOCKS_STEP.to_owned());
-        }
+        steps.extend(self.describe_block_step(options));
         steps.extend(
             self.clock_lead_ms
                 .map(|lead_ms| clock_reset::describe_clock_step(lead_ms, options.resets_clock)),
@@ -411,6 +416,7 @@ impl Admin {
             findings,
             damage_bounds: verification.damage_bounds.clone(),
             clock_lead_ms: None,
+            may_lose_erasures: false,
         };
         let Some(salvaged) = salvaged else { return Ok(plan) };
         let base = &Arc::new(salvaged.manifest);
@@ -461,8 +467,9 @@ impl Admin {
         let plans =
             stream::iter(self.select_namespaces(&options.namespaces)?).map(async |namespace| {
                 let mut verification = Verification::new(self, &checker, namespace);
-                let plan =
+                let mut plan =
                     self.plan_namespace(namespace, options, &salvager, &mut verification).await?;
+                plan.may_lose_erasures = self.may_lose_erasures(&plan);
                 anyhow::Ok((plan.is_irreversible(options).then_some(verification), plan))
             });
         let (mut verifications, plans): (Vec<_>, Vec<NamespacePlan>) =

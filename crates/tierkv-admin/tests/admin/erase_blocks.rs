@@ -1,7 +1,12 @@
-//! `--drop-damaged` keeps each erase block of which a record is readable (B6).
+//! `--drop-damaged` ends no erase block (B6, B7).
+
+use std::time::Duration;
 
 use futures::future::join_all;
+use tierkv_admin::RepairOptions;
 use tierkv_engine::{ClusterSettings, WriteError};
+use tierkv_format::id::get_manifest_key;
+use tierkv_format::{Manifest, SegmentKind};
 
 use crate::bucket::{Bucket, KEY_COUNT, NamedProcess};
 
@@ -16,12 +21,16 @@ async fn create_bucket() -> (Bucket, NamedProcess) {
     let owner = bucket.start_owner(1 << 20).await;
     join_all(list_erased_keys().iter().map(|key| owner.erase_key(key))).await;
     owner.erase_key("unblocked").await;
-    let mut ticket = owner.submit_request("unblocked", |transaction, key| {
-        vec![u8::from(transaction.unblock_key(key) == Some(true))]
-    });
-    assert_eq!(ticket.wait().await.unwrap().reply, [1]);
+    assert!(unblock_key(&owner, "unblocked").await);
     owner.namespace.flush_memtable().await.unwrap();
     (bucket, owner)
+}
+
+async fn unblock_key(owner: &NamedProcess, key: &str) -> bool {
+    let mut ticket = owner.submit_request(key, |transaction, key| {
+        vec![u8::from(transaction.unblock_key(key) == Some(true))]
+    });
+    ticket.wait().await.unwrap().reply == [1]
 }
 
 async fn check_blocks(owner: &NamedProcess) {
@@ -47,7 +56,7 @@ async fn blocks_survive_the_drop_of_newer_segments() {
         if is_merged_before_repair {
             bucket.start_owner(1 << 20).await.merge_all_runs().await;
         }
-        assert!(bucket.repair(true).await.contains("repeat the erasures"));
+        assert!(!bucket.repair(true).await.contains("--end-erase-blocks"));
         let owner = bucket.start_owner(1 << 20).await;
         check_blocks(&owner).await;
         owner.merge_all_runs().await;
@@ -71,4 +80,115 @@ async fn blocks_survive_the_loss_of_either_their_entries_or_their_copies() {
         assert!(bucket.repair(true).await.contains("DROP"));
         check_blocks(&bucket.start_owner(1 << 20).await).await;
     }
+}
+
+/// Returns a stopped bucket with three erased keys and a row, which would fit in one segment.
+async fn create_small_bucket(is_flushed: bool) -> Bucket {
+    let mut bucket = Bucket::create().await;
+    bucket.erase_block = Duration::from_secs(6 * 3600);
+    let owner = bucket.start_owner(1 << 20).await;
+    join_all(list_erased_keys()[..3].iter().map(|key| owner.erase_key(key))).await;
+    owner.submit_write("row", Some("value".into())).wait().await.unwrap();
+    if is_flushed {
+        owner.namespace.flush_memtable().await.unwrap();
+    }
+    // Both manifest objects lose their embedded logs.
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    bucket
+}
+
+fn list_logs(bucket: &Bucket) -> Vec<String> {
+    let read_manifest = |index| {
+        Manifest::from_bytes(&bucket.backend.read_object(&get_manifest_key(0, index))?.bytes).ok()
+    };
+    let head = (0..2).filter_map(read_manifest).max_by_key(|manifest| manifest.sequence).unwrap();
+    head.logs.iter().map(|log| log.segment.id.get_object_key(0, SegmentKind::Log)).collect()
+}
+
+/// Writes `key_count` keys that start with `prefix`, and returns how many writes fail.
+async fn count_refusals(owner: &NamedProcess, prefix: &str, key_count: usize) -> usize {
+    let write = async |index| {
+        owner.submit_write(&format!("{prefix}:{index}"), Some("value".into())).wait().await
+    };
+    join_all((0..key_count).map(write)).await.iter().filter(|result| result.is_err()).count()
+}
+
+fn damage_object(bucket: &Bucket, key: &str, is_removed: bool) {
+    let mut bytes = bucket.backend.read_object(key).unwrap().bytes.to_vec();
+    bytes[20] ^= 1;
+    bucket.backend.write_object(key, bytes);
+    if is_removed {
+        bucket.backend.remove_object(key);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn damage_of_one_segment_ends_no_block_and_refuses_no_other_write() {
+    for (index, is_removed) in [(0, false), (0, true), (1, false), (1, true)] {
+        let bucket = create_small_bucket(true).await;
+        damage_object(&bucket, &bucket.list_table_segments().await[index], is_removed);
+        for prefix in ["before", "after"] {
+            let owner = bucket.start_owner(1 << 20).await;
+            tokio::time::sleep(Duration::from_secs(5)).await;
+            assert_eq!(count_refusals(&owner, "erased", 3).await, 3);
+            assert_eq!(count_refusals(&owner, prefix, 100).await, 0, "{prefix} the repair");
+            drop(owner);
+            assert!(!bucket.repair(true).await.contains("--end-erase-blocks"));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn drop_of_a_log_refuses_only_the_keys_that_it_erased() {
+    for is_removed in [false, true] {
+        let bucket = create_small_bucket(false).await;
+        damage_object(&bucket, &list_logs(&bucket)[0], is_removed);
+        let plan = bucket.repair(true).await;
+        let owner = bucket.start_owner(1 << 20).await;
+        assert_eq!(count_refusals(&owner, "erased", 3).await, 3);
+        assert_eq!(count_refusals(&owner, "other", 100).await, 0);
+        assert!(plan.contains("--end-erase-blocks"), "{plan}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn drop_of_both_records_refuses_writes_until_the_block_has_passed() {
+    let bucket = create_small_bucket(true).await;
+    bucket.list_table_segments().await.iter().for_each(|key| damage_object(&bucket, key, true));
+    bucket.repair(true).await;
+    bucket.start_owner(1 << 20).await.merge_all_runs().await;
+    let owner = bucket.start_owner(1 << 20).await;
+    assert_eq!(count_refusals(&owner, "erased", 3).await, 3);
+    assert!(unblock_key(&owner, "erased:0").await);
+    assert!(!unblock_key(&owner, "erased:0").await);
+    assert_eq!(count_refusals(&owner, "erased", 3).await, 2);
+    drop(owner);
+    tokio::time::sleep(bucket.erase_block).await;
+    assert_eq!(count_refusals(&bucket.start_owner(1 << 20).await, "erased", 3).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn emptied_namespace_refuses_writes_until_the_operator_ends_its_blocks() {
+    let bucket = create_small_bucket(true).await;
+    (0..2).for_each(|index| damage_object(&bucket, &get_manifest_key(0, index), true));
+    assert!(bucket.repair(true).await.contains("--end-erase-blocks"));
+    let owner = bucket.start_owner(1 << 20).await;
+    let result = owner.submit_write("erased:1", Some("value".into())).wait().await;
+    assert!(matches!(result, Err(WriteError::PossiblyErased)));
+    owner.namespace.wait_for_ledger().await;
+    owner.erase_key("erased:0").await;
+    drop(owner);
+    let options = RepairOptions { ends_erase_blocks: true, ..RepairOptions::default() };
+    assert!(bucket.repair_with_options(options).await.contains("END the block"));
+    assert_eq!(count_refusals(&bucket.start_owner(1 << 20).await, "erased", 3).await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn loss_of_entries_before_their_index_is_rebuilt_ends_no_block() {
+    let bucket = create_small_bucket(true).await;
+    for key in bucket.list_table_segments().await {
+        damage_object(&bucket, &key, true);
+        bucket.repair(true).await;
+    }
+    assert_eq!(count_refusals(&bucket.start_owner(1 << 20).await, "erased", 3).await, 3);
 }

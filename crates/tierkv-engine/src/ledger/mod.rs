@@ -22,6 +22,7 @@ pub use expiry_entries::add_log_expiry_entries;
 use parking_lot::Mutex;
 use tierkv_format::erase_index::EraseIndexRange;
 use tierkv_format::ledger::{LedgerEntry, LedgerInfo, LedgerKey, PositionHash, PositionHasher};
+use tierkv_format::lost_erasures::LostErasures;
 use tierkv_format::{ClusterRecord, Feature, Manifest, NamespaceId, Position, Record};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_tree::LogContent;
@@ -40,6 +41,7 @@ pub(crate) struct Ledger {
     position_hasher: PositionHasher,
     block_filter: Arc<BlockFilter>,
     index_range: EraseIndexRange,
+    lost_erasures: LostErasures,
     /// False until both manifest objects require [`Feature::DeletionLedger`].
     is_recording: AtomicBool,
     /// Whether each write adds an entry (L9). It changes only under the lock of `timeline`.
@@ -103,6 +105,7 @@ impl Ledger {
         block_filter: Arc<BlockFilter>,
     ) -> Arc<Self> {
         let slot_map = engine.get_cluster_record().get_slot_map();
+        let index_range = EraseIndexRange::new(slot_map, manifest.namespace as NamespaceId);
         let key = engine.get_ledger_key();
         let timeline = Timeline::new(manifest, key.get_fingerprint(), now_ms).into();
         let barrier_count = usize::from(manifest.tree.ingest.is_some()).into();
@@ -112,7 +115,8 @@ impl Ledger {
             position_hasher: PositionHasher::new(&key),
             barrier_count,
             block_filter,
-            index_range: EraseIndexRange::new(slot_map, manifest.namespace as NamespaceId),
+            index_range,
+            lost_erasures: LostErasures::new(&manifest.lost_erasures, index_range),
             is_tracking_writes: tracked_imports::has_tracked_import(manifest).into(),
             is_recording: manifest.ledger.is_some().into(),
             timeline,
@@ -153,6 +157,11 @@ impl Ledger {
 
     pub fn get_index_range(&self) -> EraseIndexRange {
         self.index_range
+    }
+
+    #[inline]
+    pub fn get_lost_erasures(&self) -> &LostErasures {
+        &self.lost_erasures
     }
 
     pub fn has_erase_blocks(&self) -> bool {
@@ -264,6 +273,9 @@ impl Ledger {
     pub fn update_proposal(&self, proposal: &mut Manifest) {
         if is_bug_planted("ledger_stamps_before_commit") {
             self.record_visible_batches(proposal.last_batch, proposal.clock_ms);
+        }
+        if let Some(start_ms) = self.get_block_start_ms(proposal.clock_ms) {
+            proposal.lost_erasures.retain(|range| range.repair_ms >= start_ms);
         }
         let retention_ms = self.engine.get_settings().ledger_retention.as_millis() as u64;
         let mut timeline = self.timeline.lock();

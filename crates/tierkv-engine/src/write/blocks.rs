@@ -1,4 +1,4 @@
-//! The check that keeps a transaction from storing data under an erased key (B1, B2).
+//! The check that keeps a transaction from storing data under an erased key (B1, B2, B7).
 //!
 //! [`Transaction::put`] runs it, so no command declares anything. If the block filter cannot exclude
 //! a key, the transaction is discarded, and runs again with the records that the check needs.
@@ -95,6 +95,17 @@ fn is_blocking(ledger: &Ledger, record: RecordRef<'_>, start_ms: u64) -> bool {
     }
 }
 
+/// Returns the time of a lost ERASE of `entry_key` that may still block writes (B7).
+fn find_lost_erase_ms(ledger: &Ledger, entry_key: EntryKey, start_ms: u64) -> Option<u64> {
+    ledger.get_lost_erasures().find_erase_ms(entry_key).filter(|erase_ms| *erase_ms >= start_ms)
+}
+
+/// Returns whether a lost ERASE at `lost_erase_ms` may be newer than `record`, at the key of its entry.
+fn precedes_lost_erase(ledger: &Ledger, record: RecordRef<'_>, lost_erase_ms: Option<u64>) -> bool {
+    let entry = LedgerEntry::from_record(record).ok().flatten();
+    entry.map(|entry| add_visible_time(ledger, entry).get_block_time_ms()) < lost_erase_ms
+}
+
 impl Transaction<'_> {
     /// Applies to the following writes. Returns the former policy.
     #[inline]
@@ -109,7 +120,8 @@ impl Transaction<'_> {
         let Some(start_ms) = ledger.get_block_start_ms(self.get_time_ms()) else { return true };
         let may_be_blocked = (ledger.get_block_filter().may_contain_any(start_ms)
             && ledger.may_block_position(key.position, start_ms))
-            || !self.blocks.written_entries.is_empty();
+            || !self.blocks.written_entries.is_empty()
+            || ledger.get_lost_erasures().has_repair_since(start_ms);
         if !may_be_blocked
             || self.blocks.policy == BlockPolicy::Admit
             || !self.is_key_blocked(key, start_ms)
@@ -117,7 +129,12 @@ impl Transaction<'_> {
             return true;
         }
         record_probe("engine.write_blocked");
-        if self.blocks.policy == BlockPolicy::Drop {
+        let entry_key = ledger.get_key().compute_entry_key(key, Deletion::Erase);
+        let entry = self.peek_record(entry_key.view());
+        // Most such keys were never erased, so their writes must be neither dropped nor final.
+        if entry.is_some_and(|entry| !is_blocking(ledger, entry, start_ms)) {
+            self.refuse_request(WriteError::PossiblyErased);
+        } else if self.blocks.policy == BlockPolicy::Drop {
             self.blocks.dropped_count += 1;
         } else {
             self.blocks.has_refused_write = true;
@@ -139,7 +156,9 @@ impl Transaction<'_> {
         let Blocks { ledger, inputs, .. } = self.blocks;
         let entry_key = ledger.get_key().compute_entry_key(key, Deletion::Erase);
         let entry = self.peek_record(entry_key.view());
+        let lost_erase_ms = find_lost_erase_ms(ledger, entry_key, start_ms);
         if entry.is_none()
+            && lost_erase_ms.is_none()
             && !ledger.get_block_filter().may_contain(entry_key.get_digest(), start_ms)
         {
             return false;
@@ -147,9 +166,13 @@ impl Transaction<'_> {
         // A record in RAM can admit the write, which then follows it in the queue. A refusal needs its
         // records as inputs, so that the reply waits for their batches (W4).
         let has_entry_input = entry.is_some();
-        let has_block = entry.map(|entry| is_blocking(ledger, entry, start_ms)).or_else(|| {
+        let may_block = |entry: RecordRef<'_>| {
+            is_blocking(ledger, entry, start_ms)
+                || precedes_lost_erase(ledger, entry, lost_erase_ms)
+        };
+        let has_block = entry.map(may_block).or_else(|| {
             let input = inputs.get_input(entry_key.view(), None).ok()??;
-            Some(is_blocking(ledger, input.record.view(), start_ms))
+            Some(may_block(input.record.view()))
         });
         let has_cached_row = row_kind.is_none()
             && inputs.find_input(key).is_some_and(|input| {
@@ -203,7 +226,20 @@ impl Transaction<'_> {
             self.blocks.missing_keys.push(entry_key.view().to_owned_key());
             return Some(false);
         };
-        match LedgerEntry::from_record(record) {
+        let mut entry = LedgerEntry::from_record(record);
+        let lost_erase_ms = find_lost_erase_ms(ledger, entry_key, 0);
+        if precedes_lost_erase(ledger, record, lost_erase_ms) {
+            // This entry stands for the lost one, and confirms no further receipt.
+            let receipt_ms = entry.ok().flatten().map_or(Some(0), |entry| entry.receipt_ms);
+            entry = Ok(Some(LedgerEntry {
+                batch: u64::MAX,
+                visible_ms: lost_erase_ms,
+                receipt_ms,
+                position_hash: Some(ledger.hash_position(key.position)),
+                ..LedgerEntry::default()
+            }));
+        }
+        match entry {
             Ok(Some(entry)) if !entry.is_unblocked => {
                 let entry = LedgerEntry { is_unblocked: true, ..add_visible_time(ledger, entry) };
                 self.add_write(entry.to_record(entry_key.view()));

@@ -63,6 +63,9 @@ pub struct RepairArgs {
     /// Lower a namespace clock that is in the future. Keys that it expired stay absent
     #[arg(long)]
     reset_clock: bool,
+    /// Admit writes of the keys whose ERASE this or an earlier --drop-damaged may have lost
+    #[arg(long)]
+    end_erase_blocks: bool,
     /// The ledger key, if the cluster keeps it outside the bucket
     #[arg(long, value_name = "FILE")]
     ledger_key_file: Option<PathBuf>,
@@ -115,6 +118,7 @@ pub async fn run_repair(args: RepairArgs) -> Result<()> {
         accepts_rollback: args.accept_rollback,
         trusts_logs: args.accept_lost_writes,
         resets_clock: args.reset_clock,
+        ends_erase_blocks: args.end_erase_blocks,
     };
     let plan = admin.plan_repair(options).await?;
     if !plan.has_changes() {
