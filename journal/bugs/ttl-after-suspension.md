@@ -32,6 +32,6 @@ A reply that takes over 5 s has no usable date. If all do, the upload starts unv
 
 One more clock reading for each batch of requests. After a forward step of the wall clock, commands that depend on the time fail for up to 2 s.
 After a forward step of the store's clock, a namespace with a queued relative TTL is unavailable for about a second.
-Each commit with a relative TTL needs one HEAD request, for which all of its writes wait. On the stand-in at S3's latency, with one write at a time, the p50 of `SET EX` rose from 66 to 88 ms, and its p90 from 111 to 138 ms
+[Presigned uploads](../expiring-uploads.md) have since removed the following cost. Each commit with a relative TTL needed one HEAD request, for which all of its writes wait. On the stand-in at S3's latency, with one write at a time, the p50 of `SET EX` rose from 66 to 88 ms, and its p90 from 111 to 138 ms
 (120 writes each, in one run on a busy machine).
 The node's other writes wait too (y-core-2). Beside a writer of relative TTLs, they got `INDETERMINATE` 9 to 12 times in 16 s while each request took 1 s longer, and 3 to 9 times while the store answered no read. Without the fix, none did.

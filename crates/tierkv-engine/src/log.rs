@@ -72,13 +72,14 @@ impl LogSegment {
     pub async fn upload(
         &mut self,
         engine: &Engine,
+        store: &Store,
         namespace: NamespaceId,
         allocate_id: impl Fn() -> SegmentId,
     ) {
         let mut backoff = Backoff::new(MAX_UPLOAD_RETRY_DELAY);
         loop {
             let key = self.info.id.get_object_key(namespace, SegmentKind::Log);
-            if upload_log(engine, &engine.store, &key, &self.bytes, &mut backoff).await {
+            if upload_log(engine, store, &key, &self.bytes, &mut backoff).await {
                 return;
             }
             *self =

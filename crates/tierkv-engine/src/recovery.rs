@@ -143,7 +143,7 @@ async fn upload_copy(
         let object = copy.info.id.get_object_key(namespace, SegmentKind::Log);
         EngineError::Unreadable { object, cause }
     })?;
-    segment.upload(engine, namespace, allocate_id).await;
+    segment.upload(engine, &engine.store, namespace, allocate_id).await;
     (log.segment, log.location) = (segment.info, None);
     Ok(copy.info.id)
 }

@@ -122,8 +122,9 @@ impl Backend for S3Backend {
             headers.push(("x-amz-server-side-encryption", "aws:kms"));
             headers.push(("x-amz-server-side-encryption-aws-kms-key-id", kms_key_id));
         }
-        let body = upload.bytes.clone();
-        let request = S3Request { headers: &headers, body, ..S3Request::new(Method::PUT, &key) };
+        let (body, expiry_ms) = (upload.bytes.clone(), upload.expiry_ms);
+        let request =
+            S3Request { headers: &headers, body, expiry_ms, ..S3Request::new(Method::PUT, &key) };
         let reply = self.client.send_request(request).await?.require_success()?;
         if reply.get_header("x-amz-version-id").is_some_and(|id| id != "null") {
             self.record_versioning();

@@ -3,8 +3,8 @@
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use aws_sigv4::http_request::{
-    PayloadChecksumKind, PercentEncodingMode, SignableBody, SignableRequest, SigningSettings,
-    UriPathNormalizationMode, sign,
+    PayloadChecksumKind, PercentEncodingMode, SignableBody, SignableRequest, SignatureLocation,
+    SigningSettings, UriPathNormalizationMode, sign,
 };
 use aws_sigv4::sign::v4::SigningParams;
 use bytes::Bytes;
@@ -27,6 +27,8 @@ use crate::transfer::SlicedBody;
 const QUERY_ESCAPES: &AsciiSet =
     &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
 const PATH_ESCAPES: &AsciiSet = &QUERY_ESCAPES.remove(b'/');
+/// A signature with an expiry time is dated this much earlier, so that its date is in the past.
+const SIGNATURE_LIFETIME: Duration = Duration::from_secs(60);
 
 pub(crate) struct S3Request<'a> {
     pub method: Method,
@@ -35,11 +37,13 @@ pub(crate) struct S3Request<'a> {
     pub query: &'a [(&'a str, &'a str)],
     pub headers: &'a [(&'a str, &'a str)],
     pub body: Bytes,
+    /// The Unix time at which the signature expires. It is rounded down to a second.
+    pub expiry_ms: Option<u64>,
 }
 
 impl<'a> S3Request<'a> {
     pub fn new(method: Method, key: &'a str) -> Self {
-        Self { method, key, query: &[], headers: &[], body: Bytes::new() }
+        Self { method, key, query: &[], headers: &[], body: Bytes::new(), expiry_ms: None }
     }
 }
 
@@ -106,12 +110,19 @@ impl S3Client {
             settings.percent_encoding_mode = PercentEncodingMode::Single;
             settings.uri_path_normalization_mode = UriPathNormalizationMode::Disabled;
             settings.payload_checksum_kind = PayloadChecksumKind::XAmzSha256;
+            let mut signing_time = SystemTime::now();
+            if let Some(expiry_ms) = request.expiry_ms {
+                // Only a signature in the query has an expiry time.
+                settings.signature_location = SignatureLocation::QueryParams;
+                settings.expires_in = Some(SIGNATURE_LIFETIME);
+                signing_time = UNIX_EPOCH + Duration::from_millis(expiry_ms) - SIGNATURE_LIFETIME;
+            }
             let identity = credentials.into();
             let parameters = SigningParams::builder()
                 .identity(&identity)
                 .region(&self.region)
                 .name("s3")
-                .time(SystemTime::now())
+                .time(signing_time)
                 .settings(settings)
                 .build()?;
             // The signature covers the checksum header, so a SHA-256 of the body would only cost CPU.
@@ -122,6 +133,8 @@ impl S3Client {
                 .into_parts()
                 .0
                 .apply_to_request_http1x(&mut http_request);
+        } else if request.expiry_ms.is_some() {
+            return Err("a request with an expiry time needs credentials".into());
         }
         Ok(http_request)
     }

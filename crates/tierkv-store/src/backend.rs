@@ -68,16 +68,18 @@ pub struct ObjectMetadata {
 pub struct Upload {
     pub bytes: Bytes,
     pub crc64: u64,
+    /// The store denies the request if it arrives after this Unix time, or up to a second before it.
+    pub expiry_ms: Option<u64>,
 }
 
 impl Upload {
     pub fn new(bytes: Bytes) -> Self {
-        Self { crc64: compute_crc64(&bytes), bytes }
+        Self { crc64: compute_crc64(&bytes), bytes, expiry_ms: None }
     }
 
     /// Is [`Self::new`] with yield points.
     pub(crate) async fn create_in_slices(bytes: Bytes) -> Self {
-        Self { crc64: compute_crc64_in_slices(&bytes).await, bytes }
+        Self { crc64: compute_crc64_in_slices(&bytes).await, bytes, expiry_ms: None }
     }
 
     /// Returns whether `metadata` proves that these bytes were stored. MD5 is computed only if the

@@ -9,6 +9,7 @@
 mod access;
 mod backend;
 mod clock;
+mod clock_condition;
 mod config;
 mod digest;
 mod error;
@@ -33,6 +34,7 @@ pub use backend::{
     ListStart, MAX_DELETE_KEY_COUNT, Method, Object, ObjectMetadata, RangeReply, Upload,
 };
 pub use clock::{ClockError, ClockSample, STORE_CLOCK_TOLERANCE_MS};
+pub use clock_condition::ClockLimit;
 pub use config::{HedgeConfig, HedgePolicy, Priority, StoreConfig};
 pub use error::StoreError;
 pub use evidence::DamageEvidence;

@@ -10,6 +10,7 @@ use crate::backend::{
     Backend, ETag, LifecycleState, ListEntry, ListPage, ListStart, MAX_DELETE_KEY_COUNT, Method,
     Object, ObjectMetadata,
 };
+use crate::clock_condition::{ClockCondition, ClockConditionSupport};
 use crate::config::{Priority, StoreConfig};
 use crate::error::StoreError;
 use crate::executor::{Call, Executor};
@@ -31,6 +32,9 @@ pub struct Store {
     pub(crate) object_length: u64,
     /// See [`Self::for_shared_logs`].
     pub(crate) uploads_shared_logs: bool,
+    /// See [`Self::with_clock_limit`].
+    pub(crate) clock_condition: Option<Arc<ClockCondition>>,
+    pub(crate) clock_condition_support: Arc<parking_lot::Mutex<ClockConditionSupport>>,
     /// How many more ETags that differ from an upload's MD5 overrule its read-back.
     pub(crate) md5_mismatch_budget: Arc<AtomicU8>,
 }
@@ -46,6 +50,8 @@ impl Store {
             hides_fences: false,
             object_length: 0,
             uploads_shared_logs: false,
+            clock_condition: None,
+            clock_condition_support: Arc::default(),
             md5_mismatch_budget: Arc::default(),
         }
     }

@@ -10,6 +10,7 @@ use tokio::sync::mpsc;
 use crate::backend::{
     Backend, BackendError, Condition, ETag, Method, Object, ObjectMetadata, Upload,
 };
+use crate::clock_condition::ClockLimit;
 use crate::config::{HedgePolicy, Priority};
 use crate::digest::is_md5_etag_in_slices;
 use crate::error::StoreError;
@@ -31,6 +32,14 @@ pub enum PutOutcome {
     Rejected,
     /// The request may have applied, or may apply at any later time.
     Unknown(StoreError),
+}
+
+pub(crate) enum PutReply {
+    Stored(ObjectMetadata),
+    /// 412.
+    Rejected,
+    /// The store denied a request that had a [`ClockLimit`].
+    Denied,
 }
 
 impl Store {
@@ -135,6 +144,29 @@ impl Store {
         condition: &Condition,
         on_stored: Option<mpsc::UnboundedSender<ObjectMetadata>>,
     ) -> Result<Option<ObjectMetadata>, StoreError> {
+        let mut clock_condition =
+            self.clock_condition.as_ref().filter(|clock| clock.verification.peek().is_none());
+        loop {
+            let limit = clock_condition.map(|clock| clock.limit);
+            match self.send_put(call.clone(), upload, condition, on_stored.clone(), limit).await? {
+                PutReply::Stored(metadata) => return Ok(Some(metadata)),
+                PutReply::Rejected => return Ok(None),
+                PutReply::Denied => {
+                    record_probe("store.clock_limit_exceeded");
+                    clock_condition.take().expect("it had a limit").verification.clone().await;
+                }
+            }
+        }
+    }
+
+    pub(crate) async fn send_put(
+        &self,
+        call: Call<'_>,
+        upload: &Upload,
+        condition: &Condition,
+        on_stored: Option<mpsc::UnboundedSender<ObjectMetadata>>,
+        limit: Option<ClockLimit>,
+    ) -> Result<PutReply, StoreError> {
         let is_create = call.is_repeatable;
         let send = |backend: Arc<dyn Backend>, key: String| {
             let gate = is_create.then(|| self.upload_gate.clone());
@@ -148,6 +180,7 @@ impl Store {
                 if let Some(unresolved) = &unresolved {
                     unresolved.record_request(&key);
                 }
+                let upload = Upload { expiry_ms: limit.map(ClockLimit::get_current_ms), ..upload };
                 let reply = backend.put(&key, &upload, &condition).await;
                 if let Some(unresolved) = &unresolved
                     && !matches!(reply, Err(BackendError::Failed(_)))
@@ -155,11 +188,12 @@ impl Store {
                     unresolved.record_reply(&key);
                 }
                 match reply {
-                    Err(BackendError::PreconditionFailed) => Ok(None),
+                    Err(BackendError::PreconditionFailed) => Ok(PutReply::Rejected),
+                    Err(BackendError::Denied(_)) if limit.is_some() => Ok(PutReply::Denied),
                     Err(error) => Err(error),
                     Ok(metadata) => {
                         let _ = on_stored.map(|sender| sender.send(metadata.clone()));
-                        Ok(Some(metadata))
+                        Ok(PutReply::Stored(metadata))
                     }
                 }
             }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::str::FromStr;
+use std::time::{Duration, SystemTime};
 
 use hyper::http::request::Parts;
 use hyper::{HeaderMap, Method};
@@ -183,11 +184,27 @@ impl S3Request {
         self.headers.get(name).map(|value| value.to_str().unwrap_or(""))
     }
 
-    /// Returns the access key ID of a Signature Version 4 header, or "" for another request.
+    /// Returns the access key ID of a Signature Version 4, or "" for another request.
     pub fn get_access_key(&self) -> &str {
         let header = self.get_header("authorization").unwrap_or("");
         let credential = header.split_once("Credential=").map_or("", |(_, credential)| credential);
+        let credential = self.get_parameter("X-Amz-Credential").unwrap_or(credential);
         credential.split_once('/').map_or("", |(access_key, _)| access_key)
+    }
+
+    /// Fails if the request is presigned, and has expired.
+    pub fn check_expiry(&self) -> Result<()> {
+        let Some(seconds) = self.parse_parameter::<u32>("X-Amz-Expires")? else { return Ok(()) };
+        let date = self.get_parameter("X-Amz-Date").and_then(parse_signature_date);
+        let date = date.ok_or(S3Error::invalid_argument("X-Amz-Date must be YYYYMMDDTHHMMSSZ"))?;
+        match date.elapsed().is_ok_and(|age| age > Duration::from_secs(seconds.into())) {
+            true => Err(S3Error::new(
+                hyper::StatusCode::FORBIDDEN,
+                "AccessDenied",
+                "Request has expired",
+            )),
+            false => Ok(()),
+        }
     }
 
     pub fn get_parameter(&self, name: &str) -> Option<&str> {
@@ -205,6 +222,14 @@ impl S3Request {
         let single = self.listed_keys.is_empty().then_some(subject);
         self.listed_keys.iter().map(String::as_str).chain(single)
     }
+}
+
+fn parse_signature_date(text: &str) -> Option<SystemTime> {
+    let mut text = Some(text).filter(|text| text.is_ascii() && text.len() == 16)?.to_owned();
+    for (index, separator) in [(13, ':'), (11, ':'), (6, '-'), (4, '-')] {
+        text.insert(index, separator);
+    }
+    humantime::parse_rfc3339(&text).ok()
 }
 
 pub(crate) fn check_key(key: &str) -> Result<()> {

@@ -84,6 +84,12 @@ async fn process_request(
         return Err(S3Error::new(status, code, describe_fault(fault)));
     }
 
+    if let Err(error) = request.check_expiry() {
+        discard_body(body).await;
+        wait_until(effect_time).await;
+        return Err(error);
+    }
+
     let payload = match document {
         Some(document) => Payload::Document(document),
         None => {

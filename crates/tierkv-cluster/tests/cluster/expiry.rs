@@ -10,6 +10,8 @@ use tokio::time::sleep;
 use crate::client::{Reply, Request};
 use crate::harness::{SECOND, TestCluster, get_peer_address};
 
+const SET_FOR_A_DAY: Request = Request::SetExpiring { time_to_live_ms: 86_400_000 };
+
 /// The first `restart_count` of three nodes restart with other clocks just after a key of node 0 expires.
 async fn check_restart(restart_count: usize, offsets_ms: [i64; 2], seed: u64) {
     let cluster = TestCluster::create(seed, 3).await;
@@ -141,8 +143,9 @@ async fn write_with_an_outdated_time_to_live_is_not_uploaded() {
     for (bug, expected) in [(None, Some(3)), (Some("upload_outdated_expiry"), None)] {
         tierkv_runtime::instrument::plant_bug(bug);
         // With several namespaces on a node, a stream commits the write.
-        for (node_count, namespace_count, outage_seconds) in
-            [(1, 1, 0), (1, 3, 0), (3, 9, 0), (1, 1, 4), (1, 3, 4)]
+        let cases = [(1, 1, 0), (1, 3, 0), (3, 9, 0), (1, 1, 4), (1, 3, 4)];
+        for ((node_count, namespace_count, outage_seconds), is_store_probed) in
+            cases.into_iter().flat_map(|case| [(case, false), (case, true)])
         {
             let cluster = TestCluster::create(1, namespace_count).await;
             cluster.start_nodes(0..node_count).await;
@@ -151,6 +154,11 @@ async fn write_with_an_outdated_time_to_live_is_not_uploaded() {
                 sleep(SECOND * 5 / 4).await;
             }
             let namespace = cluster.list_owned_namespaces(0)[0];
+            let expected = expected.map(|counter| counter + u64::from(is_store_probed));
+            if is_store_probed {
+                cluster.execute(0, namespace, SET_FOR_A_DAY).await;
+                sleep(SECOND).await;
+            }
             if outage_seconds > 0 {
                 cluster.backend.set_faults([tierkv_store::Fault::Timeout.into()]);
                 sleep(SECOND / 2).await;
@@ -206,4 +214,22 @@ async fn sole_node_queues_a_time_to_live_in_an_outage() {
     assert_eq!(cluster.execute(0, 0, Request::Get).await, Some(2));
     sleep(2 * SECOND).await;
     assert_eq!(cluster.execute(0, 0, Request::Get).await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn commit_with_a_time_to_live_takes_one_round_trip() {
+    const LATENCY: std::time::Duration = std::time::Duration::from_millis(100);
+    for namespace_count in [3, 9] {
+        let cluster = TestCluster::create(1, namespace_count).await;
+        cluster.backend.set_latency(tierkv_store::Latency::Fixed(LATENCY));
+        cluster.start_nodes(0..3).await;
+        let (namespace, mut durations) = (cluster.list_owned_namespaces(0)[0], Vec::new());
+        for _ in 0..20 {
+            let start_time = tokio::time::Instant::now();
+            cluster.execute(0, namespace, SET_FOR_A_DAY).await;
+            durations.push(start_time.elapsed());
+            sleep(SECOND / 2).await;
+        }
+        assert!(durations[10..].iter().all(|duration| *duration < 2 * LATENCY), "{durations:?}");
+    }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, MutexGuard};
 use tierkv_runtime::instrument::record_probe;
 use tierkv_runtime::{Env, TaskClass};
-use tierkv_store::{ClockSample, STORE_CLOCK_TOLERANCE_MS, Store};
+use tierkv_store::{ClockLimit, ClockSample, STORE_CLOCK_TOLERANCE_MS, Store};
 use tokio::time::{Instant, sleep};
 
 use super::queued_expiries::StoreOffsetPeak;
@@ -152,10 +152,15 @@ impl TimeSource {
     /// Returns whether the store's latest date is further ahead of `expected_offset_ms` than validation tolerates.
     pub(crate) fn is_offset_outdated(&self, expected_offset_ms: i64) -> bool {
         let (sample, now) = (self.store.get_clock_sample(), Instant::now());
+        let max_offset_ms = self.get_store_clock_limit(expected_offset_ms).unix_ms as i64;
+        sample.is_some_and(|sample| self.get_store_offset_ms(&sample, now) > max_offset_ms)
+    }
+
+    /// Returns the latest time of the store's clock at which `expected_offset_ms` is not outdated.
+    pub(crate) fn get_store_clock_limit(&self, expected_offset_ms: i64) -> ClockLimit {
         let tolerance_ms = self.get_max_skew_ms() + STORE_CLOCK_TOLERANCE_MS;
-        sample.is_some_and(|sample| {
-            self.get_store_offset_ms(&sample, now) > expected_offset_ms + tolerance_ms as i64
-        })
+        let unix_ms = tolerance_ms.saturating_add_signed(expected_offset_ms);
+        ClockLimit { unix_ms, instant: self.origin }
     }
 
     fn get_store_offset_ms(&self, sample: &ClockSample, now: Instant) -> i64 {

@@ -10,6 +10,7 @@ use tierkv_format::{
 };
 use tierkv_runtime::TaskClass;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
+use tierkv_store::Store;
 use tierkv_tree::{EditConflict, Tree, TreeEdit};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -20,7 +21,7 @@ use super::own_source::OwnSource;
 use crate::claim_check::check_for_later_head;
 use crate::error::EngineError;
 use crate::maintenance::UploadScope;
-use crate::manifest::{Head, swap_manifest};
+use crate::manifest::{Head, swap_manifest_in};
 use crate::namespace::Namespace;
 use crate::published::Published;
 
@@ -104,8 +105,8 @@ impl Committer {
             }
             let upload = async |log: &mut OwnLog| {
                 log.encode().await;
-                log.verify_expiry_times().await;
-                log.upload().await;
+                let store = log.prepare_store(self.namespace.engine.store.clone()).await;
+                log.upload(&store).await;
             };
             join_all(Vec::from_iter(input.logs.iter_mut().map(upload))).await;
         }
@@ -244,9 +245,9 @@ impl Committer {
         log: &mut OwnLog,
     ) -> Result<Option<SegmentId>, EngineError> {
         let named_id = log.get_segment().map(|segment| segment.info.id);
-        log.verify_expiry_times().await;
+        let store = log.prepare_store(self.namespace.engine.store.clone()).await;
         // E1: both must finish. A fenced swap ends the upload at once.
-        try_join(log.upload().map(Ok), self.swap(proposal)).await?;
+        try_join(log.upload(&store).map(Ok), self.swap_in(&store, proposal)).await?;
         let renamed = log.get_segment().filter(|segment| Some(segment.info.id) != named_id);
         let Some(segment) = renamed.filter(|_| !is_bug_planted("embed_no_rewrite")) else {
             return Ok(None);
@@ -260,9 +261,13 @@ impl Committer {
     }
 
     async fn swap(&mut self, proposal: Manifest) -> Result<(), EngineError> {
+        self.swap_in(&self.namespace.clone().engine.store, proposal).await
+    }
+
+    async fn swap_in(&mut self, store: &Store, proposal: Manifest) -> Result<(), EngineError> {
         let namespace = &self.namespace;
         // The namespace must be fenced before the upload scopes of an unresolved swap are dropped (G1).
-        self.head = swap_manifest(&namespace.engine, &self.head, proposal)
+        self.head = swap_manifest_in(&namespace.engine, store, &self.head, proposal)
             .await
             .inspect_err(|_| namespace.fence())?;
         namespace.set_published_head(&self.head);

@@ -8,6 +8,7 @@ use futures::{FutureExt, StreamExt};
 use tierkv_format::NamespaceId;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_runtime::{Task, TaskClass};
+use tierkv_store::Store;
 use tokio::time::{Instant, sleep_until};
 
 use super::sequencer::{Action, Demand, LogPlan, Sequencer};
@@ -25,24 +26,31 @@ pub(crate) trait Log: Send + 'static {
     fn get_encoded_length(&self) -> usize;
     /// Uploads the encoded log until its stored bytes are proven, under a new name after each
     /// damaged upload.
-    fn upload(&mut self) -> impl Future<Output = ()> + Send;
+    fn upload(&mut self, store: &Store) -> impl Future<Output = ()> + Send;
     /// Returns the namespaces whose batch in this log has a relative TTL.
     fn list_expiring_namespaces(&self) -> Vec<Arc<Namespace>>;
 
-    /// Must end before the upload or a swap with a copy starts, because a successor adopts either (X4).
-    /// If a new date of the store shows that a relative TTL was counted from an outdated time, it
-    /// fences that namespace and never ends. Fencing cancels the caller.
-    fn verify_expiry_times(&self) -> impl Future<Output = ()> + Send + 'static {
+    /// Returns the handle for the upload and for a swap with a copy, because a successor adopts either (X4).
+    /// If a relative TTL was counted from an outdated time, the handle stores nothing, and that namespace
+    /// is fenced. Fencing cancels the caller.
+    fn prepare_store(&self, store: Store) -> impl Future<Output = Store> + Send + 'static {
         let namespaces = self.list_expiring_namespaces();
         async move {
-            if namespaces.is_empty() || is_bug_planted("upload_outdated_expiry") {
-                return;
-            }
-            Box::pin(namespaces[0].engine.store.wait_for_new_date()).await;
-            namespaces.iter().for_each(|namespace| namespace.fence_if_time_was_outdated());
-            if namespaces.iter().any(|namespace| namespace.is_fenced()) {
-                std::future::pending().await
-            }
+            let offsets = namespaces.iter().filter_map(|each| each.writer.get_expiry_offset_ms());
+            let Some(offset_ms) =
+                offsets.min().filter(|_| !is_bug_planted("upload_outdated_expiry"))
+            else {
+                return store;
+            };
+            let limit = namespaces[0].engine.time_source.get_store_clock_limit(offset_ms);
+            let verification = async move {
+                namespaces[0].engine.store.wait_for_new_date().await;
+                namespaces.iter().for_each(|namespace| namespace.fence_if_time_was_outdated());
+                if namespaces.iter().any(|namespace| namespace.is_fenced()) {
+                    std::future::pending().await
+                }
+            };
+            store.with_clock_limit(limit, verification.boxed()).await
         }
     }
 }
@@ -63,7 +71,7 @@ pub(crate) trait LogSource {
 /// The logs that the next swap must name.
 pub(crate) struct SwapInput<L> {
     pub logs: Vec<L>,
-    /// There is one log, which is encoded. The caller verifies its expiry times, and then uploads it
+    /// There is one log, which is encoded. The caller uploads it through [`Log::prepare_store`],
     /// beside a swap that embeds it.
     pub is_embedded: bool,
 }
@@ -164,10 +172,11 @@ impl<S: LogSource> Driver<S> {
     }
 
     fn start_upload(&mut self, encoded_log: impl Future<Output = S::Log> + Send + 'static) {
+        let store = self.source.get_engine().store.clone();
         let upload = async move {
             let mut log = encoded_log.await;
-            log.verify_expiry_times().await;
-            log.upload().await;
+            let store = log.prepare_store(store).await;
+            log.upload(&store).await;
             log
         };
         self.uploads.push_back(self.source.get_engine().env.spawn(TaskClass::Control, upload));

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use tierkv_format::LogEntry;
 use tierkv_format::segment::{LogMetadata, PositionDigest};
 use tierkv_runtime::Reservation;
+use tierkv_store::Store;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 
@@ -114,11 +115,11 @@ impl Log for OwnLog {
         Vec::from_iter(self.batch.has_relative_expiry.then(|| self.namespace.clone()))
     }
 
-    async fn upload(&mut self) {
+    async fn upload(&mut self, store: &Store) {
         if let Some((segment, ..)) = &mut self.encoded {
             let allocate_id = || self.uploads.allocate_log(self.batch.number);
             let mut upload =
-                pin!(segment.upload(&self.namespace.engine, self.namespace.id, allocate_id));
+                pin!(segment.upload(&self.namespace.engine, store, self.namespace.id, allocate_id));
             if let Some(_permit) = self.encoding_permit.take()
                 && timeout(MAX_PERMIT_DURATION, &mut upload).await.is_ok()
             {

@@ -13,4 +13,4 @@ pub use head::{Head, ManifestObject, read_head, read_manifest_object, read_pair_
 pub(crate) use init::create_enveloped;
 pub use init::initialize_cluster;
 pub use paired::PairedManifest;
-pub(crate) use swap::{swap_manifest, swap_pair};
+pub(crate) use swap::{swap_manifest, swap_manifest_in, swap_pair, swap_pair_in};

@@ -8,7 +8,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tierkv_format::Manifest;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
-use tierkv_store::{Condition, PutOutcome};
+use tierkv_store::{Condition, PutOutcome, Store};
 use tokio::time::sleep;
 
 use super::head::{Head, ManifestObject, read_pair_head};
@@ -27,24 +27,44 @@ const MIN_REPEATED_HEDGE_DELAY: Duration = Duration::from_millis(150);
 pub(crate) async fn swap_manifest(
     engine: &Engine,
     parent: &Head,
+    proposal: Manifest,
+) -> Result<Head, EngineError> {
+    swap_manifest_in(engine, &engine.store, parent, proposal).await
+}
+
+/// Like [`swap_manifest`], through the handle `store`.
+pub(crate) async fn swap_manifest_in(
+    engine: &Engine,
+    store: &Store,
+    parent: &Head,
     mut proposal: Manifest,
 ) -> Result<Head, EngineError> {
     engine.adopt_features(parent.manifest.get_features());
     proposal.feature_bits = engine.get_features().to_bits();
     proposal.settings_revision = engine.get_settings_revision();
-    swap_pair(engine, parent, proposal).await.map_err(|_| EngineError::Fenced)
+    swap_pair_in(engine, store, parent, proposal).await.map_err(|_| EngineError::Fenced)
 }
 
 /// Like [`swap_manifest`] for any pair of objects. The error is the head that another process wrote.
 pub(crate) async fn swap_pair<M: PairedManifest>(
     engine: &Engine,
     parent: &Head<M>,
+    proposal: M,
+) -> Result<Head<M>, Head<M>> {
+    swap_pair_in(engine, &engine.store, parent, proposal).await
+}
+
+/// Like [`swap_pair`], through the handle `store`.
+pub(crate) async fn swap_pair_in<M: PairedManifest>(
+    engine: &Engine,
+    store: &Store,
+    parent: &Head<M>,
     mut proposal: M,
 ) -> Result<Head<M>, Head<M>> {
     proposal.set_version(parent.manifest.get_sequence() + 1, 0);
     parent.manifest.assert_valid_successor(&proposal);
     let id = parent.manifest.get_id().expect("reading a head checks its ID");
-    let mut swap = Swap { engine, id, parent, proposal, nonces: Vec::new() };
+    let mut swap = Swap { engine, store, id, parent, proposal, nonces: Vec::new() };
     let mut replaced = parent.other.clone();
     let mut backoff = Backoff::new(Duration::from_secs(1));
     loop {
@@ -68,6 +88,7 @@ pub(crate) async fn swap_pair<M: PairedManifest>(
 
 struct Swap<'a, M: PairedManifest> {
     engine: &'a Engine,
+    store: &'a Store,
     id: M::Id,
     parent: &'a Head<M>,
     proposal: M,
@@ -100,7 +121,7 @@ impl<'a, M: PairedManifest> Swap<'a, M> {
         // Void objects can share an ETag, so a match on one does not prove that the parent is the head.
         let is_match_conclusive =
             replaced.manifest.is_some() || is_bug_planted("no_read_after_void");
-        let (store, parent) = (&self.engine.store, self.parent);
+        let (store, parent) = (self.store, self.parent);
         async move {
             match store.put_once(&key, manifest.to_bytes(), condition).await {
                 PutOutcome::Stored { etag, is_proven }
@@ -123,7 +144,7 @@ impl<'a, M: PairedManifest> Swap<'a, M> {
         &mut self,
         replaced: &ManifestObject<M>,
     ) -> Result<Head<M>, EngineError> {
-        let store = &self.engine.store;
+        let store = self.store;
         let mut requests = FuturesUnordered::new();
         for _ in 0..self.engine.get_commit_copy_count() {
             requests.push(self.create_request(replaced));

@@ -9,6 +9,7 @@ use tierkv_format::{StreamId, StreamManifest};
 use tierkv_runtime::TaskClass;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_store::Condition;
+use tierkv_store::Store;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
@@ -18,7 +19,7 @@ use crate::backoff::Backoff;
 use crate::commit::{Driver, Log, SwapInput};
 use crate::engine::Engine;
 use crate::error::EngineError;
-use crate::manifest::{Head, create_enveloped, read_pair_head, swap_pair};
+use crate::manifest::{Head, create_enveloped, read_pair_head, swap_pair, swap_pair_in};
 
 const MIN_DELETION_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -143,11 +144,14 @@ async fn swap_stream(
     proposal: StreamManifest,
     embedded_log: Option<&mut SharedLog>,
 ) -> Result<StreamHead, EngineError> {
-    let Some(log) = embedded_log else { return swap_once(engine, parent, proposal).await };
+    let Some(log) = embedded_log else {
+        return swap_once(engine, &engine.store, parent, proposal).await;
+    };
     let proposal = StreamManifest { embedded_copy: Some(log.bytes.clone()), ..proposal };
-    log.verify_expiry_times().await;
+    let store = &log.prepare_store(engine.store.clone()).await;
     // Both must finish. A fenced swap ends the upload at once.
-    let ((), head) = try_join(log.upload().map(Ok), swap_once(engine, parent, proposal)).await?;
+    let ((), head) =
+        try_join(log.upload(store).map(Ok), swap_once(engine, store, parent, proposal)).await?;
     if log.info.attempt == 0 {
         return Ok(head);
     }
@@ -158,15 +162,17 @@ async fn swap_stream(
     proposal.logs.push(log.info);
     proposal.directories.pop();
     proposal.directories.push(log.footer.directory.clone());
-    swap_once(engine, &head, proposal).await
+    swap_once(engine, store, &head, proposal).await
 }
 
 async fn swap_once(
     engine: &Engine,
+    store: &Store,
     parent: &StreamHead,
     proposal: StreamManifest,
 ) -> Result<StreamHead, EngineError> {
-    let head = swap_pair(engine, parent, proposal).await.map_err(|_| EngineError::Fenced)?;
+    let head =
+        swap_pair_in(engine, store, parent, proposal).await.map_err(|_| EngineError::Fenced)?;
     engine.counters.swaps_total.inc();
     engine.counters.stream_swaps_total.inc();
     Ok(head)

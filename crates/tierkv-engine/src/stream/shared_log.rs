@@ -8,6 +8,7 @@ use tierkv_format::segment::{LogMetadata, PositionDigest};
 use tierkv_format::stream::{Directory, DirectoryEntry, StreamLogFooter, StreamLogInfo};
 use tierkv_format::{LogEntry, StreamId};
 use tierkv_runtime::{Reservation, yield_if_due};
+use tierkv_store::Store;
 
 use super::membership::Membership;
 use crate::backoff::Backoff;
@@ -117,9 +118,9 @@ impl Log for SharedLog {
         batches.map(|each| each.membership.namespace.clone()).collect()
     }
 
-    async fn upload(&mut self) {
+    async fn upload(&mut self, store: &Store) {
         let mut backoff = Backoff::new(MAX_UPLOAD_RETRY_DELAY);
-        let store = self.engine.store.for_shared_logs();
+        let store = store.for_shared_logs();
         loop {
             let key = self.stream.get_log_key(self.footer.directory.log);
             if upload_log(&self.engine, &store, &key, &self.bytes, &mut backoff).await {

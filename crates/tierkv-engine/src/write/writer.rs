@@ -345,10 +345,15 @@ impl Writer {
 
     /// Returns whether an unpublished batch has a relative TTL that was counted from an outdated time.
     pub fn has_outdated_expiry(&self) -> bool {
-        let WriteContext { engine, progress, .. } = &self.context;
-        let visible_batch = progress.get_visible_batch();
-        let offset_ms = self.state.lock().queued_expiries.get_lowest_offset_ms(visible_batch);
-        offset_ms.is_some_and(|offset_ms| engine.time_source.is_offset_outdated(offset_ms))
+        let time_source = &self.context.engine.time_source;
+        self.get_expiry_offset_ms()
+            .is_some_and(|offset_ms| time_source.is_offset_outdated(offset_ms))
+    }
+
+    /// Returns the lowest clock offset that an unpublished relative TTL expects.
+    pub fn get_expiry_offset_ms(&self) -> Option<i64> {
+        let visible_batch = self.context.progress.get_visible_batch();
+        self.state.lock().queued_expiries.get_lowest_offset_ms(visible_batch)
     }
 
     pub fn get_unsent_bytes(&self) -> usize {

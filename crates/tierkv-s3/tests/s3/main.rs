@@ -71,6 +71,7 @@ async fn check_all_operations(config: S3Config) {
     let report = check_store(&Env::for_current_runtime(), &backend).await.unwrap();
     assert_eq!(report.upload_proof, UploadProof::Crc64);
     backend.update_lifecycle_state().await.unwrap();
+    assert!(store.probe_clock_condition().await);
     assert_eq!(store.list_all("", Priority::Commit).await.unwrap(), []);
     let now_ms = store.read_validated_time_ms().await.unwrap();
 

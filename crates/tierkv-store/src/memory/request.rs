@@ -195,6 +195,13 @@ impl Backend for MemoryBackend {
         let is_conditional = *condition != Condition::None;
         let request = RequestLine { method: Method::Put, keys: &[key], is_conditional };
         let plan = self.accept_request(request).await?;
+        let arrival_ms = self.state.lock().bucket.get_unix_ms(Instant::now());
+        if upload.expiry_ms.is_some_and(|expiry_ms| arrival_ms > expiry_ms / 1000 * 1000)
+            && plan.fault != Some(Fault::IgnoreCondition)
+        {
+            self.receive_reply(&plan).await;
+            return Err(BackendError::Denied("403 AccessDenied: Request has expired".into()));
+        }
         let bytes = {
             let State { random, statistics, .. } = &mut *self.lock_state();
             statistics.bytes_written += upload.bytes.len() as u64;
