@@ -16,6 +16,8 @@ use crate::transport::{Attempts, Pong};
 
 const INTERVAL_DURATION: Duration = Duration::from_millis(500);
 const IDLE_TICK_INTERVAL: Duration = Duration::from_millis(100);
+/// Without this random extra, ticks can lock onto a periodic stall, as of a CPU quota, and never see it.
+const IDLE_TICK_JITTER_MS: u64 = 25;
 /// Rare losses and short stalls show only in many samples. So a late tick starts a period of frequent
 /// ticks, and a loss one of frequent pings.
 const BURST_TICK_INTERVAL: Duration = Duration::from_millis(5);
@@ -56,10 +58,11 @@ impl<'a> Sampler<'a> {
         allows_bursts: bool,
     ) -> Interval {
         let (mut interval, mut tick_time) = (Interval::default(), Instant::now());
+        let mut idle_delay = self.choose_idle_delay();
         while interval.get_duration() < INTERVAL_DURATION {
             let is_burst =
                 allows_bursts && tick_time < self.tick_burst_end.max(self.ping_burst_end);
-            let delay = if is_burst { BURST_TICK_INTERVAL } else { IDLE_TICK_INTERVAL };
+            let delay = if is_burst { BURST_TICK_INTERVAL } else { idle_delay };
             tokio::select! {
                 biased;
                 Some(result) = self.pings.next() => self.record_ping(&mut interval, result),
@@ -69,10 +72,16 @@ impl<'a> Sampler<'a> {
                         self.tick_burst_end = tick_time + TICK_BURST_DURATION;
                     }
                     self.send_due_ping(neighbors, tick_time);
+                    idle_delay = self.choose_idle_delay();
                 }
             }
         }
         interval
+    }
+
+    fn choose_idle_delay(&self) -> Duration {
+        let jitter_ms = self.context.node.env.next_u64() % IDLE_TICK_JITTER_MS;
+        IDLE_TICK_INTERVAL + Duration::from_millis(jitter_ms)
     }
 
     fn record_ping(&mut self, interval: &mut Interval, (key, reply): PingResult) {
