@@ -1,7 +1,8 @@
 # `configure` does not wait for the first node of a stopped cluster
 
-- State: open
-- Found by: reading the code; not reproduced
+- State: fixed
+- Found by: reading the code
+- Test: `node_adopts_settings_that_changed_before_it_registered` in `crates/tierkv-cluster/tests/cluster/upgrade.rs`
 
 ## Symptom
 
@@ -13,4 +14,8 @@ A node reads the cluster record before it registers. `configure` waits for the m
 
 ## Fix
 
-None yet; the node could read the record again after it has registered. Let `configure` finish before the first node starts, or repeat it afterwards.
+The node reads the record again after it has registered, before it serves. Each side now writes and then reads what the other writes, so at least one sees the other.
+
+## Cost
+
+One read of the record for each start.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use tierkv_cache::CacheDirectory;
-use tierkv_engine::{Engine, Namespace};
+use tierkv_engine::{Engine, EngineError, Namespace};
 use tierkv_format::id::CLUSTER_RECORD_KEY;
 use tierkv_runtime::{Task, TaskClass};
 use tierkv_store::{Method, StoreError};
@@ -22,10 +22,10 @@ use crate::local_node::LocalNode;
 use crate::lost_watches::LostWatches;
 use crate::membership::{
     GOSSIP_QUEUE_CAPACITY, Incarnation, LinkSupport, NodeState, SavedSettings, StopHandler,
-    load_known_nodes, poll_registration, register_process, renew_registration,
-    replace_lost_registrations, rewrite_registration_on_request, run_gossip, save_exited_processes,
-    save_known_nodes, save_known_nodes_periodically, set_upload_gate, store_requested_settings,
-    watch_cluster_record, watch_members,
+    load_known_nodes, poll_registration, refresh_cluster_record, register_process,
+    renew_registration, replace_lost_registrations, rewrite_registration_on_request, run_gossip,
+    save_exited_processes, save_known_nodes, save_known_nodes_periodically, set_upload_gate,
+    store_requested_settings, watch_cluster_record, watch_members,
 };
 use crate::ownership::{
     drain_namespaces, load_sequences, manage_namespaces, purge_at_start, purge_periodically,
@@ -97,10 +97,11 @@ impl Cluster {
             saved_settings.synchronize_with_record(&engine, record).await?;
             store_requested_settings(&engine, record, &mut requested_settings).await
         };
-        store_settings.await.map_err(|error| StoreError::Unavailable {
+        let create_record_error = |error: EngineError| StoreError::Unavailable {
             key: CLUSTER_RECORD_KEY.into(),
             cause: error.to_string(),
-        })?;
+        };
+        store_settings.await.map_err(create_record_error)?;
         let sequences = load_sequences(&engine, &directory, &config.node_id).await?;
         let history = sequences.get_directory_history();
         let registration =
@@ -138,6 +139,9 @@ impl Cluster {
         running.spawn_task(poll_registration(membership.clone(), running.create_stop_handler()));
         set_upload_gate(membership);
         running.spawn_task(rewrite_registration_on_request(membership.clone()));
+        // `configure` does not wait for a node that was not registered yet (B5).
+        (refresh_cluster_record(membership, &mut requested_settings, &mut saved_settings).await)
+            .map_err(create_record_error)?;
         membership.add_listed_members().await?;
         let known_nodes = load_known_nodes(&node.engine, &directory).await;
         replace_lost_registrations(membership, &known_nodes).await?;

@@ -216,6 +216,19 @@ pub(super) async fn is_own_cluster_stored(engine: &Engine) -> Option<bool> {
     (is_own || ids.iter().all(Result::is_ok)).then_some(is_own)
 }
 
+/// Reads the cluster record, and adopts its features, secret and settings.
+pub(crate) async fn refresh_cluster_record(
+    membership: &Membership,
+    requested: &mut StoredSettings,
+    saved_settings: &mut SavedSettings,
+) -> Result<(), EngineError> {
+    let record = read_cluster_record(&membership.node.store).await?;
+    membership.node.engine.adopt_cluster_record(&record)?;
+    membership.transport.get_codec().adopt_peer_secret(&record);
+    saved_settings.synchronize_with_record(&membership.node.engine, &record).await?;
+    store_requested_settings(&membership.node.engine, &record, requested).await
+}
+
 /// Adopts each new revision of the cluster record, and stops the process if another cluster replaces it.
 pub(crate) async fn watch_cluster_record(
     membership: Arc<Membership>,
@@ -233,14 +246,7 @@ pub(crate) async fn watch_cluster_record(
             membership.transport.wait_for_missing_key(),
         )
         .await;
-        let refresh = async {
-            let record = read_cluster_record(&membership.node.store).await?;
-            membership.node.engine.adopt_cluster_record(&record)?;
-            membership.transport.get_codec().adopt_peer_secret(&record);
-            saved_settings.synchronize_with_record(&membership.node.engine, &record).await?;
-            store_requested_settings(&membership.node.engine, &record, &mut requested).await
-        };
-        match refresh.await {
+        match refresh_cluster_record(&membership, &mut requested, &mut saved_settings).await {
             Ok(()) | Err(EngineError::Store(_)) => {}
             Err(EngineError::Foreign { .. })
                 if is_own_cluster_stored(&membership.node.engine).await == Some(false) =>

@@ -1,6 +1,6 @@
 //! Enabling a format on a running cluster, and the cluster-wide settings.
 
-use tierkv_cluster::{UpgradeError, upgrade_cluster};
+use tierkv_cluster::{UpgradeError, upgrade_cluster, wait_for_settings};
 use tierkv_engine::{ClusterSettings, read_cluster_record, read_head, update_cluster_record};
 use tierkv_format::{ClusterRecord, Feature, FeatureSet};
 use tierkv_store::{Fault, FaultRule};
@@ -230,4 +230,20 @@ async fn corrected_clock_skew_ends_the_wait_of_a_takeover() {
         .await
         .unwrap();
     cluster.wait_until_converged().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_adopts_settings_that_changed_before_it_registered() {
+    let cluster = TestCluster::create(1, 1).await;
+    cluster.backend.set_faults([FaultRule::new(Fault::Latency(SECOND)).with_key("nodes/node0")]);
+    let configure = async {
+        let store = cluster.backend.create_store(&cluster.env);
+        let change =
+            |record: &mut ClusterRecord| record.settings.erasure_deadline_ms = Some(90_000);
+        let record = update_cluster_record(&cluster.env, &store, change).await.unwrap();
+        wait_for_settings(&store, &record).await.unwrap();
+        assert!(cluster.backend.list_keys("nodes/").is_empty());
+    };
+    tokio::join!(biased; cluster.start_node(0), configure);
+    assert_eq!(list_deadlines(&cluster), [90]);
 }
