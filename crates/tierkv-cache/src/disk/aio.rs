@@ -8,7 +8,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use super::driver::{Completion, KernelQueue, MAX_READS_IN_FLIGHT};
-use super::submitter::Submitter;
+use super::submitter::{SubmissionMode, Submitter};
 
 const IOCB_CMD_PREAD: u16 = 0;
 const IOCB_FLAG_RESFD: u32 = 1;
@@ -88,7 +88,7 @@ impl Context {
 impl KernelQueue for AioQueue {
     const NAME: &str = "Linux AIO";
 
-    fn open() -> io::Result<Self> {
+    fn open(mode: SubmissionMode) -> io::Result<Self> {
         if cfg!(target_endian = "big") {
             return Err(io::ErrorKind::Unsupported.into());
         }
@@ -105,7 +105,7 @@ impl KernelQueue for AioQueue {
         let events = vec![Event::default(); MAX_READS_IN_FLIGHT].into();
         let context = Arc::new(Context { id: context, event_file, refusals: Mutex::default() });
         let shared_context = context.clone();
-        let submitter = Submitter::start(move |batch| shared_context.submit_requests(batch))?;
+        let submitter = Submitter::start(mode, move |batch| shared_context.submit_requests(batch))?;
         Ok(Self { context, requests: Vec::new(), events, submitter })
     }
 
@@ -130,11 +130,14 @@ impl KernelQueue for AioQueue {
         });
     }
 
-    fn submit_and_reap(&mut self, completions: &mut Vec<Completion>) -> io::Result<()> {
-        if !self.requests.is_empty() {
-            // Any completion makes `event_file` readable, which causes another call.
-            return self.submitter.queue_batch(std::mem::take(&mut self.requests));
+    fn submit_reads(&mut self) -> io::Result<()> {
+        if self.requests.is_empty() {
+            return Ok(());
         }
+        self.submitter.submit_batch(std::mem::take(&mut self.requests))
+    }
+
+    fn reap_completions(&mut self, completions: &mut Vec<Completion>) -> io::Result<()> {
         completions.append(&mut self.context.refusals.lock());
         let (events, timeout) = (&mut self.events, libc::timespec { tv_sec: 0, tv_nsec: 0 });
         // SAFETY: The kernel writes at most `events.len()` events.

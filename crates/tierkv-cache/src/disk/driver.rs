@@ -5,6 +5,7 @@
 //! A caller that lacks a permit does that work earlier, with [`poll_driver`].
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::io;
 use std::io::ErrorKind::{Interrupted, OutOfMemory, ResourceBusy, Unsupported, WouldBlock};
 use std::mem::{ManuallyDrop, MaybeUninit};
@@ -18,10 +19,12 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::runtime::{self, Handle, RuntimeFlavor};
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 
 use super::aio::AioQueue;
 use super::local_file::Read;
 use super::ring::RingQueue;
+use super::submitter::{SubmissionMode, SubmissionPolicy};
 use super::{PageBuffer, ReadMethod};
 
 pub(super) const MAX_READS_IN_FLIGHT: usize = 192;
@@ -35,10 +38,10 @@ pub(super) type Completion = (usize, i64);
 pub(super) trait KernelQueue: AsRawFd + Send + Sync + Sized + 'static {
     const NAME: &str;
 
-    fn open() -> io::Result<Self>;
+    fn open(mode: SubmissionMode) -> io::Result<Self>;
 
     /// # Safety
-    /// `file` and `buffer` stay valid until [`Self::submit_and_reap`] has returned `token`.
+    /// `file` and `buffer` stay valid until [`Self::reap_completions`] has returned `token`.
     unsafe fn push_read(
         &mut self,
         file: RawFd,
@@ -47,9 +50,11 @@ pub(super) trait KernelQueue: AsRawFd + Send + Sync + Sized + 'static {
         token: usize,
     );
 
-    /// Passes the pushed reads to its [`super::submitter::Submitter`], and adds the finished ones to
-    /// `completions`. It never blocks.
-    fn submit_and_reap(&mut self, completions: &mut Vec<Completion>) -> io::Result<()>;
+    /// Passes the pushed reads to its [`super::submitter::Submitter`].
+    fn submit_reads(&mut self) -> io::Result<()>;
+
+    /// Adds the finished reads to `completions`. It never blocks.
+    fn reap_completions(&mut self, completions: &mut Vec<Completion>) -> io::Result<()>;
 }
 
 struct DriverHandle {
@@ -108,16 +113,29 @@ fn start_driver(runtime: &Handle, method: ReadMethod) -> Option<DriverHandle> {
     }
 }
 
+struct SubmittedRead {
+    read: Read,
+    buffer: PageBuffer,
+    submission_time: Instant,
+}
+
 struct Driver<Q: KernelQueue> {
-    queue: AsyncFd<Q>,
+    /// One for each [`SubmissionMode`], because a blocked submission holds the lock of its io_uring.
+    queues: [AsyncFd<Q>; 2],
+    /// The reads in each of `queues`.
+    in_flight_counts: [usize; 2],
+    /// By [`Read::device_id`].
+    policies: BTreeMap<u64, SubmissionPolicy>,
+    /// Taken from `input`, and not yet in a queue.
+    next_read: Option<Read>,
     /// Reads still in flight on drop are leaked, because the kernel may yet write their buffers.
-    reads: Slab<ManuallyDrop<(Read, PageBuffer)>>,
+    reads: Slab<ManuallyDrop<SubmittedRead>>,
     input: mpsc::UnboundedReceiver<Read>,
     is_input_open: bool,
     completions: Vec<Completion>,
     /// The suspended driver task.
     waker: Option<Waker>,
-    /// The last call of [`KernelQueue::submit_and_reap`] failed.
+    /// The last call of [`Self::submit_and_finish_reads`] failed.
     needs_retry: bool,
 }
 
@@ -131,17 +149,22 @@ impl<Q: KernelQueue> PollReads for Driver<Q> {
 
 impl<Q: KernelQueue> Driver<Q> {
     fn start(runtime: &Handle) -> Option<DriverHandle> {
-        let open = || {
+        let open = |mode| {
             // SAFETY: A `KernelQueue` keeps one descriptor open for its whole life.
-            let queue = unsafe { AsyncFd::register_with_interest(Q::open()?, Interest::READABLE) };
+            let queue =
+                unsafe { AsyncFd::register_with_interest(Q::open(mode)?, Interest::READABLE) };
             io::Result::Ok(queue?)
         };
-        let queue = open()
+        let queues = open(SubmissionMode::Inline)
+            .and_then(|inline| Ok([inline, open(SubmissionMode::Thread)?]))
             .inspect_err(|error| tracing::info!(%error, "{} is unavailable for SSD reads", Q::NAME))
             .ok()?;
         let (sender, input) = mpsc::unbounded_channel();
         let driver = Arc::new(Mutex::new(Self {
-            queue,
+            queues,
+            in_flight_counts: [0; 2],
+            policies: BTreeMap::new(),
+            next_read: None,
             reads: Slab::with_capacity(MAX_READS_IN_FLIGHT),
             input,
             is_input_open: true,
@@ -186,43 +209,73 @@ impl<Q: KernelQueue> Driver<Q> {
             && let Poll::Ready(read) = self.input.poll_recv(context)
         {
             self.is_input_open = read.is_some();
-            read.into_iter().for_each(|read| self.push_read(read));
+            self.next_read = read;
             return Poll::Ready(Ok(()));
         }
         self.waker.get_or_insert_with(|| context.waker().clone());
-        self.queue.poll_read_ready(context).map_ok(|mut readiness| readiness.clear_ready())
+        let mut event = Poll::Pending;
+        for queue in &self.queues {
+            if let Poll::Ready(mut readiness) = queue.poll_read_ready(context)? {
+                readiness.clear_ready();
+                event = Poll::Ready(Ok(()));
+            }
+        }
+        event
     }
 
     fn submit_and_finish_reads(&mut self) -> io::Result<()> {
         UNSUBMITTED_COUNT.set(0);
-        while self.reads.len() < MAX_READS_IN_FLIGHT
-            && let Ok(read) = self.input.try_recv()
-        {
-            self.push_read(read);
-        }
-        let mut completions = std::mem::take(&mut self.completions);
-        let result = self.queue.get_mut().submit_and_reap(&mut completions);
-        completions.drain(..).for_each(|completion| self.finish_read(completion));
-        (self.completions, self.needs_retry) = (completions, result.is_err());
+        // Completions come first, because they decide the mode of the submissions.
+        let result = self.finish_reads().and(self.submit_reads());
+        self.needs_retry = result.is_err();
         result
     }
 
-    fn push_read(&mut self, read: Read) {
+    fn finish_reads(&mut self) -> io::Result<()> {
+        for index in 0..self.queues.len() {
+            if self.in_flight_counts[index] > 0 {
+                let mut completions = std::mem::take(&mut self.completions);
+                let result = self.queues[index].get_mut().reap_completions(&mut completions);
+                self.in_flight_counts[index] -= completions.len();
+                completions.drain(..).for_each(|completion| self.finish_read(completion));
+                self.completions = completions;
+                result?;
+            }
+        }
+        Ok(())
+    }
+
+    fn submit_reads(&mut self) -> io::Result<()> {
+        let mut now = None;
+        while self.reads.len() < MAX_READS_IN_FLIGHT
+            && let Some(read) = self.next_read.take().or_else(|| self.input.try_recv().ok())
+        {
+            self.push_read(read, *now.get_or_insert_with(Instant::now));
+        }
+        self.queues.iter_mut().try_for_each(|queue| queue.get_mut().submit_reads())
+    }
+
+    fn push_read(&mut self, read: Read, now: Instant) {
         if read.reply.is_closed() {
             return;
         }
+        let policy = self.policies.entry(read.device_id).or_default();
+        let index = policy.choose_mode(now, self.reads.len()) as usize;
         let (mut buffer, entry) =
             (PageBuffer::with_capacity(read.page_count), self.reads.vacant_entry());
         let (file, target) = (read.file.as_raw_fd(), buffer.get_spare_capacity());
         // SAFETY: `reads` keeps the file and the buffer alive until the completion arrives.
-        unsafe { self.queue.get_mut().push_read(file, read.offset, target, entry.key()) };
-        entry.insert(ManuallyDrop::new((read, buffer)));
+        unsafe { self.queues[index].get_mut().push_read(file, read.offset, target, entry.key()) };
+        entry.insert(ManuallyDrop::new(SubmittedRead { read, buffer, submission_time: now }));
+        self.in_flight_counts[index] += 1;
     }
 
     fn finish_read(&mut self, (token, result): Completion) {
-        let (read, mut buffer) = ManuallyDrop::into_inner(self.reads.remove(token));
+        let SubmittedRead { read, mut buffer, submission_time } =
+            ManuallyDrop::into_inner(self.reads.remove(token));
         let result = match usize::try_from(result) {
             Ok(byte_count) => {
+                self.policies.entry(read.device_id).or_default().record_success(submission_time);
                 // SAFETY: The kernel wrote `byte_count` bytes.
                 unsafe { buffer.advance(byte_count) };
                 Ok(buffer)

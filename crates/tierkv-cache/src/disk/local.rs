@@ -215,7 +215,7 @@ impl Disk for LocalDisk {
             self.reclaimer.clone(),
             self.write_clock.clone(),
             Some(permit),
-        )))
+        )?))
     }
 
     async fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
@@ -231,7 +231,7 @@ impl Disk for LocalDisk {
             self.reclaimer.clone(),
             self.write_clock.clone(),
             None,
-        )))
+        )?))
     }
 
     async fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {

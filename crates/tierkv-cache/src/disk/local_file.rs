@@ -60,6 +60,9 @@ fn write_pages(file: &File, first_page: u64, pages: &[u8]) -> io::Result<()> {
 /// A request for pages.
 pub(super) struct Read {
     pub file: Arc<File>,
+    /// The `st_dev` of `file`.
+    #[cfg_attr(not(target_os = "linux"), expect(unused))]
+    pub device_id: u64,
     pub offset: u64,
     pub page_count: usize,
     pub reply: oneshot::Sender<io::Result<PageBuffer>>,
@@ -69,13 +72,14 @@ pub(super) struct Read {
 impl Read {
     fn start(
         file: Arc<File>,
+        device_id: u64,
         offset: u64,
         page_count: usize,
         permit: ReadPermit,
         #[cfg_attr(not(target_os = "linux"), expect(unused))] method: ReadMethod,
     ) -> PageRead {
         let (reply, result) = oneshot::channel();
-        let read = Self { file, offset, page_count, reply, permit };
+        let read = Self { file, device_id, offset, page_count, reply, permit };
         #[cfg(target_os = "linux")]
         let Err(read) = super::driver::queue_read(read, method) else {
             return PageRead::Queued(result);
@@ -98,6 +102,7 @@ impl Read {
 /// A file that keeps its descriptor.
 pub(super) struct OpenFile {
     file: ManuallyDrop<Arc<File>>,
+    device_id: u64,
     read_method: ReadMethod,
     reclaimer: Reclaimer,
     write_clock: BusyClock,
@@ -111,14 +116,15 @@ impl OpenFile {
         reclaimer: Reclaimer,
         write_clock: BusyClock,
         permit: Option<OwnedSemaphorePermit>,
-    ) -> Self {
-        Self {
+    ) -> io::Result<Self> {
+        Ok(Self {
+            device_id: file.metadata()?.dev(),
             file: ManuallyDrop::new(file.into()),
             read_method,
             reclaimer,
             write_clock,
             _permit: permit,
-        }
+        })
     }
 }
 
@@ -134,7 +140,14 @@ impl Drop for OpenFile {
 impl DiskFile for OpenFile {
     fn start_read(&self, first_page: u64, page_count: usize, permit: ReadPermit) -> PageRead {
         let offset = first_page * PAGE_BYTES as u64;
-        Read::start(Arc::clone(&self.file), offset, page_count, permit, self.read_method)
+        Read::start(
+            Arc::clone(&self.file),
+            self.device_id,
+            offset,
+            page_count,
+            permit,
+            self.read_method,
+        )
     }
 
     async fn write_pages(&self, first_page: u64, pages: PageBuffer) -> io::Result<()> {
@@ -156,13 +169,20 @@ impl DiskFile for OpenFile {
 #[derive(Clone)]
 pub(super) struct ReopenedFile {
     path: Arc<Path>,
+    device_id: u64,
     inode: u64,
     read_method: ReadMethod,
 }
 
 impl ReopenedFile {
     pub fn new(path: PathBuf, read_method: ReadMethod) -> io::Result<Self> {
-        Ok(Self { inode: path.symlink_metadata()?.ino(), path: path.into(), read_method })
+        let metadata = path.symlink_metadata()?;
+        Ok(Self {
+            device_id: metadata.dev(),
+            inode: metadata.ino(),
+            path: path.into(),
+            read_method,
+        })
     }
 
     /// Opens the file for reading if the kernel has its path cached, so that the call cannot block.
@@ -201,7 +221,14 @@ impl DiskFile for ReopenedFile {
     fn start_read(&self, first_page: u64, page_count: usize, permit: ReadPermit) -> PageRead {
         let offset = first_page * PAGE_BYTES as u64;
         if let Some(file) = self.open_cached() {
-            return Read::start(file.into(), offset, page_count, permit, self.read_method);
+            return Read::start(
+                file.into(),
+                self.device_id,
+                offset,
+                page_count,
+                permit,
+                self.read_method,
+            );
         }
         let read = move |file: &File| {
             let _permit = permit;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use io_uring::{IoUring, opcode, types};
 
 use super::driver::{Completion, KernelQueue, MAX_READS_IN_FLIGHT};
-use super::submitter::Submitter;
+use super::submitter::{SubmissionMode, Submitter};
 
 /// The kernel refuses a submission while it lacks memory.
 const RETRY_DELAY: Duration = Duration::from_millis(1);
@@ -41,14 +41,14 @@ impl AsRawFd for RingQueue {
 impl KernelQueue for RingQueue {
     const NAME: &str = "io_uring";
 
-    fn open() -> io::Result<Self> {
+    fn open(mode: SubmissionMode) -> io::Result<Self> {
         let entry_count = MAX_READS_IN_FLIGHT.next_power_of_two() as u32;
         // Cooperative completion does not interrupt the worker. It needs Linux 5.19.
         // Deferred completion is no faster and loses wake-ups: see `journal/disk-reads.md`.
         let ring = IoUring::builder().setup_coop_taskrun().build(entry_count);
         let ring = Arc::new(ring.or_else(|_| IoUring::new(entry_count))?);
         let shared_ring = ring.clone();
-        let submitter = Submitter::start(move |count| submit_entries(&shared_ring, count))?;
+        let submitter = Submitter::start(mode, move |count| submit_entries(&shared_ring, count))?;
         Ok(Self { ring, pushed_count: 0, submitter })
     }
 
@@ -68,10 +68,14 @@ impl KernelQueue for RingQueue {
         self.pushed_count += 1;
     }
 
-    fn submit_and_reap(&mut self, completions: &mut Vec<Completion>) -> io::Result<()> {
-        if self.pushed_count > 0 {
-            self.submitter.queue_batch(std::mem::take(&mut self.pushed_count))?;
+    fn submit_reads(&mut self) -> io::Result<()> {
+        match std::mem::take(&mut self.pushed_count) {
+            0 => Ok(()),
+            entry_count => self.submitter.submit_batch(entry_count),
         }
+    }
+
+    fn reap_completions(&mut self, completions: &mut Vec<Completion>) -> io::Result<()> {
         // SAFETY: `self` is the queue's only user.
         let entries = unsafe { self.ring.completion_shared() };
         completions
