@@ -278,7 +278,10 @@ impl Tree {
                         const PREFETCH_COUNT: usize = 32;
                         if index % PREFETCH_COUNT == 0 {
                             let next_rows = cached_rows[index..].iter().take(PREFETCH_COUNT);
-                            source.context.disk_cache.prefetch_ram_heat(next_rows.map(|row| row.0));
+                            source
+                                .context
+                                .disk_cache
+                                .prefetch_ram_heats(next_rows.map(|row| row.0));
                         }
                         // Such a row gave its heat to a run that only a later tree has.
                         let is_being_flushed =

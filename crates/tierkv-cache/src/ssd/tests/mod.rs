@@ -8,9 +8,12 @@ mod lookups;
 mod overload;
 mod slow_disk;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
-use tierkv_format::{Expiry, KeyHasher, RecordKind};
+use bytes::Bytes;
+use tierkv_format::{Expiry, Key, KeyHasher, Record, RecordKind};
+use tokio::time::{Instant, sleep};
 
 use super::*;
 use crate::disk::{Disk, MemoryDisk};

@@ -1,0 +1,186 @@
+//! The ways in which rows and metadata blocks enter the cache.
+
+use std::io;
+
+use bytes::Bytes;
+use tierkv_format::{NamespaceId, Position, RecordRef, SegmentId};
+use tierkv_runtime::TaskClass;
+
+use super::item::{Item, encode_metadata};
+use super::segment::{PendingKey, SegmentKey, UnwrittenGuard};
+use super::selection::Selection;
+use super::write_buffer::WriteBuffer;
+use super::{AccessKind, COLD_HEAT, Components, DiskCache, FillSource, UNUSED_HEAT};
+
+/// The right to write the file of a new segment.
+pub struct SegmentFill<'a>(&'a WriteBuffer, UnwrittenGuard);
+
+impl SegmentFill<'_> {
+    /// Caches a selection of `rows`, which must be ALL rows of the segment, each with its heat, and the
+    /// metadata inserted since [`DiskCache::start_fill`]. They are visible on return, and are written
+    /// in the background. Returns false if it skipped rows that were read, because the disk is behind.
+    pub async fn write_rows<'a>(
+        self,
+        rows: impl Iterator<Item = (RecordRef<'a>, u8)>,
+        source: FillSource,
+    ) -> bool {
+        Box::pin(self.0.add_file(self.1, Selection::new(rows).await, source)).await
+    }
+}
+
+impl DiskCache {
+    fn insert_item(&self, key: SegmentKey, item: Item<'_>, level: u8) {
+        let Some(Components { appender, .. }) = &self.0 else { return };
+        let mut body = Vec::with_capacity(item.get_encoded_length());
+        item.encode(|piece| body.extend_from_slice(piece));
+        appender.insert(key, PendingKey::Item(item.get_position()), body, level);
+    }
+
+    /// Caches a row that was fetched for a client's read.
+    pub fn insert_row(&self, namespace: NamespaceId, id: SegmentId, record: RecordRef<'_>) {
+        self.insert_row_for(namespace, id, record, AccessKind::Read);
+    }
+
+    /// Caches a row that was fetched from the store. Like all inserts, it never waits, is visible
+    /// at once, and is dropped if 32 MiB of inserts already wait for the disk.
+    pub fn insert_row_for(
+        &self,
+        namespace: NamespaceId,
+        id: SegmentId,
+        record: RecordRef<'_>,
+        access: AccessKind,
+    ) {
+        if let Some(level) = access.get_initial_level() {
+            self.insert_item(SegmentKey { namespace, id }, Item::Row(record), level);
+        }
+    }
+
+    /// Records that the segment has no record at all at `position`, for any key.
+    pub fn insert_absent(&self, namespace: NamespaceId, id: SegmentId, position: Position) {
+        self.insert_item(SegmentKey { namespace, id }, Item::Absent(position), COLD_HEAT);
+    }
+
+    /// Caches a metadata block. It outlives all rows of its segment.
+    pub fn insert_metadata(
+        &self,
+        namespace: NamespaceId,
+        id: SegmentId,
+        offset: u64,
+        block: &[u8],
+    ) {
+        if let Some(Components { appender, .. }) = &self.0 {
+            let body = encode_metadata(offset, block);
+            appender.insert(
+                SegmentKey { namespace, id },
+                PendingKey::Metadata(offset),
+                body,
+                COLD_HEAT,
+            );
+        }
+    }
+
+    /// Writes all earlier inserts and fills. A bulk loader calls it to avoid overflowing the insert buffer.
+    pub async fn flush(&self) {
+        if let Some(Components { storage, appender, write_buffer, .. }) = &self.0 {
+            // A cancelled caller must not abandon inserts that the flush has dequeued.
+            let (appender, write_buffer) = (appender.clone(), write_buffer.clone());
+            let (sender, receiver) = tokio::sync::oneshot::channel();
+            storage.env.spawn_detached(TaskClass::Background, async move {
+                // Files that time out stay queued.
+                let _ = write_buffer.write_files().await;
+                appender.flush().await;
+                let _ = sender.send(());
+            });
+            let _ = receiver.await;
+        }
+    }
+
+    /// Returns whether further large inserts could cause inserts of rows to be dropped.
+    pub fn has_insert_backlog(&self) -> bool {
+        self.0.as_ref().is_some_and(|components| components.appender.is_half_full())
+    }
+
+    /// Like [`Self::insert_metadata`] for each offset and block, but waits for the disk, so that
+    /// concurrent bulk loaders cannot overflow the insert buffer.
+    pub async fn write_metadata(
+        &self,
+        namespace: NamespaceId,
+        id: SegmentId,
+        blocks: &[(u64, Bytes)],
+    ) {
+        let Some(Components { appender, .. }) = &self.0 else { return };
+        let encode = |(offset, block): &(u64, Bytes)| {
+            (PendingKey::Metadata(*offset), encode_metadata(*offset, block).into())
+        };
+        let bodies: Vec<_> = blocks.iter().map(encode).collect();
+        if !Box::pin(appender.try_write(SegmentKey { namespace, id }, &bodies)).await {
+            blocks
+                .iter()
+                .for_each(|(offset, block)| self.insert_metadata(namespace, id, *offset, block));
+        }
+    }
+
+    /// Starts the file of a segment that was just created. Returns `None` if it must not be cached.
+    pub fn start_fill(&self, namespace: NamespaceId, id: SegmentId) -> Option<SegmentFill<'_>> {
+        let Components { storage, write_buffer, .. } = self.0.as_ref()?;
+        if storage.device.get_capacity_bytes() == 0 {
+            return None;
+        }
+        let segment = storage.catalog.admit_segment(SegmentKey { namespace, id })?;
+        Some(SegmentFill(write_buffer, UnwrittenGuard::new(segment)?))
+    }
+
+    /// Caches a selection of `rows`, which must be ALL rows of the segment, each with its heat.
+    ///
+    /// Rows of at most [`UNUSED_HEAT`] take only free space, and the others displace colder data. Rows
+    /// already cached remain. It encodes on the calling thread, and waits for the disk.
+    pub fn write_extract<'a>(
+        &'a self,
+        namespace: NamespaceId,
+        id: SegmentId,
+        rows: impl IntoIterator<Item = (RecordRef<'a>, u8)>,
+    ) -> impl Future<Output = ()> + Send + 'a {
+        self.write_rows(SegmentKey { namespace, id }, rows.into_iter().collect(), true)
+    }
+
+    /// Like [`Self::write_extract`], for some of the segment's rows. Each call rewrites the file.
+    pub fn write_partial_extract<'a>(
+        &'a self,
+        namespace: NamespaceId,
+        id: SegmentId,
+        rows: impl IntoIterator<Item = (RecordRef<'a>, u8)>,
+    ) -> impl Future<Output = ()> + Send + 'a {
+        self.write_rows(SegmentKey { namespace, id }, rows.into_iter().collect(), false)
+    }
+
+    async fn write_rows(
+        &self,
+        key: SegmentKey,
+        mut rows: Vec<(RecordRef<'_>, u8)>,
+        is_whole: bool,
+    ) {
+        let Some(Components { storage, evictor, write_buffer, .. }) = &self.0 else { return };
+        rows.iter_mut().for_each(|(_, heat)| *heat = UNUSED_HEAT.max(*heat));
+        let read_rows = rows.iter().filter(|(_, heat)| *heat >= COLD_HEAT);
+        let read_bytes: usize =
+            read_rows.map(|(row, _)| Item::Row(*row).get_encoded_length()).sum();
+        let write = async {
+            storage.list_directory().await?;
+            let segment = storage.catalog.admit_segment(key).filter(|segment| segment.is_written());
+            let Some(segment) = segment else { return Ok(()) };
+            let mut selection = Selection::new(rows.into_iter()).await;
+            selection.limit_to_space(storage, key.namespace, write_buffer.get_buffered_bytes());
+            let _space = evictor.reserve_space(selection.estimate_file_bytes()).await?;
+            let changes = selection.into_changes(storage.row_cache.as_deref(), is_whole).await;
+            match segment.lock_for_write().await.filter(|_| !changes.new_items.is_empty()) {
+                Some(guard) => storage.rewrite_file(&segment, &guard, changes).await,
+                None => Ok(()),
+            }
+        };
+        // The device has counted and logged any other error, and the rows are merely not cached.
+        if Box::pin(write).await.is_err_and(|error| error.kind() == io::ErrorKind::TimedOut) {
+            storage.device.counts.skipped_bytes_total.inc_by(read_bytes as u64);
+            storage.device.counts.skipped_read_bytes_total.inc_by(read_bytes as u64);
+        }
+    }
+}
