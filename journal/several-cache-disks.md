@@ -19,6 +19,11 @@ Rendezvous hashing keeps the files of existing disks when one is appended to the
 A disk that leaves the list keeps its rows. So the cache's location and its ID each combine those of all directories, and any change keeps erasure pending until an operator confirms that the former files are gone.
 That includes an added disk, where it is not needed, because a registration holds only the combined values. A purge lists and syncs every disk, and fails if one does.
 
+## A hung disk
+
+With shared permits, one hung disk soon held them all, and the whole cache was bypassed. Now each disk has its own permits, health and submission threads, so the others keep serving lookups.
+Writes to all disks still pause, because eviction and the write buffer take files in one order. A node whose disk stays slow gives its namespaces away.
+
 ## Not measured
 
-The test machines have one disk. On simulated disks, two serve twice the reads in flight. A disk that hangs soon holds all permits, so the whole cache is then bypassed.
+The test machines have one disk. On simulated disks, two serve twice the reads in flight.

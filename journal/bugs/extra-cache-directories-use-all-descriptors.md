@@ -1,6 +1,6 @@
 # With `extra_cache_dirs`, the cache can take every file descriptor
 
-- State: open
+- State: fixed
 - Found by: an independent model tester
 
 ## Symptom
@@ -9,8 +9,8 @@ With three directories and a limit of 512 open files, a node accepted no connect
 
 ## Cause
 
-`LocalDisk::new` gives each directory half of `RLIMIT_NOFILE`, which is meant for the whole cache.
+`LocalDisk::new` gave each directory half of `RLIMIT_NOFILE`, which is meant for the whole cache.
 
 ## Fix
 
-None yet; the directories should share their permits. Keep the hard limit above twice the number of cached segments, as the systemd unit does.
+All directories of a process share their permits. Test: `all_directories_share_one_limit_of_open_files`.

@@ -2,7 +2,7 @@
 //!
 //! A driver task owns the kernel's queue and the buffers in flight, so a cancelled read is harmless.
 //! It runs after the tasks that queued reads, and so submits all their reads in one system call.
-//! A caller that lacks a permit does that work earlier, with [`poll_driver`].
+//! A caller that lacks a permit does that work earlier, with [`poll_drivers`].
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -68,37 +68,48 @@ trait PollReads: Send {
     fn poll_reads(&mut self);
 }
 
-/// The driver, or `None` if the runtime cannot have one.
-type RuntimeQueue = ((runtime::Id, ReadMethod), Option<DriverHandle>);
+/// The drivers of one thread. Each device has its own, so that a hung one delays no other.
+struct ThreadDrivers {
+    key: (runtime::Id, ReadMethod),
+    /// By [`Read::device_id`]; `None` if the runtime cannot have a driver.
+    handles: BTreeMap<u64, Option<DriverHandle>>,
+}
 
 thread_local! {
-    static QUEUE: RefCell<Option<RuntimeQueue>> = const { RefCell::new(None) };
+    static DRIVERS: RefCell<Option<ThreadDrivers>> = const { RefCell::new(None) };
     static UNSUBMITTED_COUNT: Cell<usize> = const { Cell::new(0) };
 }
 
-/// Passes `read` to this thread's driver, or returns it if there is none.
+/// Passes `read` to this thread's driver for its device, or returns it if there is none.
 pub(super) fn queue_read(read: Read, method: ReadMethod) -> Result<(), Read> {
     let runtime = Handle::current();
     let key = (runtime.id(), method);
-    QUEUE.with_borrow_mut(|entry| {
-        entry.take_if(|(entry_key, _)| *entry_key != key);
-        match &entry.get_or_insert_with(|| (key, start_driver(&runtime, method))).1 {
+    DRIVERS.with_borrow_mut(|drivers| {
+        drivers.take_if(|drivers| drivers.key != key);
+        let drivers = drivers.get_or_insert(ThreadDrivers { key, handles: BTreeMap::new() });
+        match drivers
+            .handles
+            .entry(read.device_id)
+            .or_insert_with(|| start_driver(&runtime, method))
+        {
             Some(handle) => handle.input.send(read).map_err(|error| error.0),
             None => Err(read),
         }
     })?;
     UNSUBMITTED_COUNT.set(UNSUBMITTED_COUNT.get() + 1);
     if UNSUBMITTED_COUNT.get() >= MAX_UNSUBMITTED_COUNT {
-        poll_driver();
+        poll_drivers();
     }
     Ok(())
 }
 
-pub(super) fn poll_driver() {
-    let driver = QUEUE.with_borrow(|entry| entry.as_ref()?.1.as_ref()?.driver.upgrade());
-    if let Some(mut driver) = driver.as_deref().and_then(Mutex::try_lock) {
-        driver.poll_reads();
-    }
+pub(super) fn poll_drivers() {
+    DRIVERS.with_borrow(|drivers| {
+        let handles = drivers.iter().flat_map(|drivers| drivers.handles.values().flatten());
+        for driver in handles.filter_map(|handle| handle.driver.upgrade()) {
+            driver.try_lock().into_iter().for_each(|mut driver| driver.poll_reads());
+        }
+    });
 }
 
 fn start_driver(runtime: &Handle, method: ReadMethod) -> Option<DriverHandle> {
@@ -124,8 +135,7 @@ struct Driver<Q: KernelQueue> {
     queues: [AsyncFd<Q>; 2],
     /// The reads in each of `queues`.
     in_flight_counts: [usize; 2],
-    /// By [`Read::device_id`].
-    policies: BTreeMap<u64, SubmissionPolicy>,
+    policy: SubmissionPolicy,
     /// Taken from `input`, and not yet in a queue.
     next_read: Option<Read>,
     /// Reads still in flight on drop are leaked, because the kernel may yet write their buffers.
@@ -163,7 +173,7 @@ impl<Q: KernelQueue> Driver<Q> {
         let driver = Arc::new(Mutex::new(Self {
             queues,
             in_flight_counts: [0; 2],
-            policies: BTreeMap::new(),
+            policy: SubmissionPolicy::default(),
             next_read: None,
             reads: Slab::with_capacity(MAX_READS_IN_FLIGHT),
             input,
@@ -259,8 +269,7 @@ impl<Q: KernelQueue> Driver<Q> {
         if read.reply.is_closed() {
             return;
         }
-        let policy = self.policies.entry(read.device_id).or_default();
-        let index = policy.choose_mode(now, self.reads.len()) as usize;
+        let index = self.policy.choose_mode(now, self.reads.len()) as usize;
         let (mut buffer, entry) =
             (PageBuffer::with_capacity(read.page_count), self.reads.vacant_entry());
         let (file, target) = (read.file.as_raw_fd(), buffer.get_spare_capacity());
@@ -275,7 +284,7 @@ impl<Q: KernelQueue> Driver<Q> {
             ManuallyDrop::into_inner(self.reads.remove(token));
         let result = match usize::try_from(result) {
             Ok(byte_count) => {
-                self.policies.entry(read.device_id).or_default().record_success(submission_time);
+                self.policy.record_success(submission_time);
                 // SAFETY: The kernel wrote `byte_count` bytes.
                 unsafe { buffer.advance(byte_count) };
                 Ok(buffer)

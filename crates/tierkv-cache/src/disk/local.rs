@@ -4,7 +4,7 @@ use std::fs::{self, DirBuilder, File};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Once, Weak};
+use std::sync::{Arc, LazyLock, Once, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -25,6 +25,16 @@ const LOCK_FILE_NAME: &str = "lock";
 const DIRECTORY_MODE: u32 = 0o700;
 const STICKY_BIT: u32 = 0o1000;
 const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
+
+/// All disks together keep at most half of the process's limit of open files. Its first use raises the
+/// soft limit to the hard limit.
+static DESCRIPTOR_PERMITS: LazyLock<Arc<Semaphore>> = LazyLock::new(|| {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    // A refusal only makes some reads slower.
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into());
+    Arc::new(Semaphore::new(limit.min(u32::MAX.into()) as usize / 2))
+});
 
 /// How a [`LocalDisk`] reads.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -52,26 +62,16 @@ pub struct LocalDisk {
 }
 
 impl LocalDisk {
-    /// Raises the process's soft limit of open files to its hard limit, and keeps at most half as
-    /// many files open. It does not touch `path`.
+    /// It does not touch `path`.
     pub fn new(path: impl Into<PathBuf>, read_method: ReadMethod) -> Arc<Self> {
-        let maximum = getrlimit(Resource::Nofile).maximum;
-        // A refusal only makes some reads slower.
-        let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-        let limit = getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into());
-        Self::with_open_file_limit(
-            path.into(),
-            read_method,
-            limit.min(u32::MAX.into()) as usize / 2,
-        )
+        Self::with_descriptor_permits(path.into(), read_method, DESCRIPTOR_PERMITS.clone())
     }
 
-    pub(super) fn with_open_file_limit(
+    pub(super) fn with_descriptor_permits(
         path: PathBuf,
         read_method: ReadMethod,
-        limit: usize,
+        descriptor_permits: Arc<Semaphore>,
     ) -> Arc<Self> {
-        let descriptor_permits = Arc::new(Semaphore::new(limit));
         Arc::new(Self {
             path,
             read_method,
@@ -249,5 +249,16 @@ impl Disk for LocalDisk {
 
     async fn sync_directory(&self) -> io::Result<()> {
         self.run_on_directory(|path| File::open(path)?.sync_all()).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn all_directories_share_one_limit_of_open_files() {
+        let [first, second] = ["a", "b"].map(|path| LocalDisk::new(path, ReadMethod::Pread));
+        assert!(Arc::ptr_eq(&first.descriptor_permits, &second.descriptor_permits));
     }
 }

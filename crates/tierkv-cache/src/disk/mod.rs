@@ -81,6 +81,10 @@ pub trait DiskFile: Send + Sync {
     }
     async fn write_pages(&self, first_page: u64, pages: PageBuffer) -> io::Result<()>;
     async fn sync(&self) -> io::Result<()>;
+    /// Returns which of the [`Disk::get_device_count`] devices has the file.
+    fn get_device_index(&self) -> usize {
+        0
+    }
 }
 
 pub type ReadPermit = Option<OwnedSemaphorePermit>;
@@ -108,7 +112,7 @@ impl Future for PageRead {
 /// Submits the calling thread's queued reads and finishes its completed ones, without waiting.
 pub(crate) fn poll_thread_reads() {
     #[cfg(target_os = "linux")]
-    driver::poll_driver();
+    driver::poll_drivers();
 }
 
 /// Treats a missing file or directory as empty.

@@ -11,7 +11,7 @@ use async_trait::async_trait;
 use futures::future::try_join_all;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Disk, DiskFile, DiskLock, ignore_not_found};
+use super::{Disk, DiskFile, DiskLock, PageBuffer, PageRead, ReadPermit, ignore_not_found};
 use crate::ssd::FILE_SUFFIX;
 
 pub(crate) const INDEX_SEPARATOR: char = '/';
@@ -74,12 +74,15 @@ impl Disk for DiskSet {
 
     async fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         let (index, name) = self.locate_file(name);
-        self.0[index].open_file(name).await
+        Ok(Arc::new(MemberFile { file: self.0[index].open_file(name).await?, device_index: index }))
     }
 
     async fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         let (index, name) = self.locate_file(name);
-        self.0[index].create_file(name).await
+        Ok(Arc::new(MemberFile {
+            file: self.0[index].create_file(name).await?,
+            device_index: index,
+        }))
     }
 
     async fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
@@ -107,5 +110,29 @@ impl Disk for DiskSet {
 
     fn get_device_count(&self) -> usize {
         self.0.len()
+    }
+}
+
+struct MemberFile {
+    file: Arc<dyn DiskFile>,
+    device_index: usize,
+}
+
+#[async_trait]
+impl DiskFile for MemberFile {
+    fn start_read(&self, first_page: u64, page_count: usize, permit: ReadPermit) -> PageRead {
+        self.file.start_read(first_page, page_count, permit)
+    }
+
+    async fn write_pages(&self, first_page: u64, pages: PageBuffer) -> io::Result<()> {
+        self.file.write_pages(first_page, pages).await
+    }
+
+    async fn sync(&self) -> io::Result<()> {
+        self.file.sync().await
+    }
+
+    fn get_device_index(&self) -> usize {
+        self.device_index
     }
 }

@@ -133,4 +133,8 @@ impl DiskFile for StallableFile {
         self.stall.wait_for_end().await;
         self.file.sync().await
     }
+
+    fn get_device_index(&self) -> usize {
+        self.file.get_device_index()
+    }
 }

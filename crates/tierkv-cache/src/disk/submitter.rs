@@ -13,7 +13,7 @@ use tierkv_runtime::{ThreadClass, set_thread_class};
 use tokio::time::Instant;
 
 /// A completed read proves that the device worked after its submission. That proof lasts this long.
-const MAX_EVIDENCE_AGE: Duration = Duration::from_millis(2);
+pub(super) const MAX_EVIDENCE_AGE: Duration = Duration::from_millis(2);
 /// An eighth of a block device's usual requests, so that a loop cannot use them up within that time.
 const MAX_INLINE_READS_IN_FLIGHT: usize = 32;
 
@@ -72,5 +72,23 @@ impl<B: Send + 'static> Submitter<B> {
                 .map_err(|_| io::Error::other("the submission thread has ended"))?,
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::SubmissionMode::{Inline, Thread};
+    use super::*;
+
+    #[test]
+    fn loop_submits_only_soon_after_the_submission_of_a_completed_read() {
+        let (mut policy, start_time) = (SubmissionPolicy::default(), Instant::now());
+        assert_eq!(policy.choose_mode(start_time, 0), Thread);
+        policy.record_success(start_time);
+        assert_eq!(policy.choose_mode(start_time + MAX_EVIDENCE_AGE / 2, 0), Inline);
+        assert_eq!(policy.choose_mode(start_time, MAX_INLINE_READS_IN_FLIGHT), Thread);
+        // A read that completes late is no evidence.
+        policy.record_success(start_time);
+        assert_eq!(policy.choose_mode(start_time + MAX_EVIDENCE_AGE, 0), Thread);
     }
 }

@@ -113,7 +113,9 @@ async fn state_survives_a_restart_and_damage_is_reported() {
 #[tokio::test]
 async fn file_past_the_open_file_limit_works_until_it_is_replaced() {
     let directory = tempfile::tempdir().unwrap();
-    let disk = LocalDisk::with_open_file_limit(directory.path().into(), ReadMethod::IoUring, 1);
+    let permits = Arc::new(tokio::sync::Semaphore::new(1));
+    let disk =
+        LocalDisk::with_descriptor_permits(directory.path().into(), ReadMethod::IoUring, permits);
     let _created = disk.create_file("a").await.unwrap();
     let open_file = disk.open_file("a").await.unwrap();
     let reopened_file = disk.open_file("a").await.unwrap();
@@ -182,8 +184,8 @@ async fn deleted_file_is_truncated_only_after_its_last_handle_closes() {
 /// The kernel charges a read to the thread that passes it to the device, and only that thread can block.
 #[cfg(target_os = "linux")]
 #[tokio::test]
-async fn calling_thread_passes_no_read_to_the_device() {
-    const READ_COUNT: u64 = 1000;
+async fn calling_thread_passes_no_read_to_a_device_without_recent_completions() {
+    const READ_COUNT: u64 = 100;
     let get_read_bytes = |path| -> u64 {
         let text = std::fs::read_to_string(path).unwrap();
         text.lines().find_map(|line| line.strip_prefix("read_bytes: ")).unwrap().parse().unwrap()
@@ -199,7 +201,10 @@ async fn calling_thread_passes_no_read_to_the_device() {
         file.write_pages(0, PageBuffer::from_padded(b"page")).await.unwrap();
         let initial_bytes =
             ["/proc/thread-self/io", "/proc/self/io"].map(|path| (path, get_read_bytes(path)));
-        try_join_all((0..READ_COUNT).map(|_| file.read_pages(0, 1))).await.unwrap();
+        for _ in 0..READ_COUNT {
+            file.read_pages(0, 1).await.unwrap();
+            tokio::time::sleep(submitter::MAX_EVIDENCE_AGE).await;
+        }
         let [thread_page_count, process_page_count] =
             initial_bytes.map(|(path, bytes)| (get_read_bytes(path) - bytes) / PAGE_BYTES as u64);
         assert!(process_page_count >= READ_COUNT, "{read_method:?}: {process_page_count}");

@@ -108,7 +108,7 @@ impl Appender {
     pub async fn try_write(&self, key: SegmentKey, bodies: &[(PendingKey, Bytes)]) -> bool {
         let _permit = self.direct_write_permits.acquire().await;
         let byte_count = bodies.iter().map(|(_, body)| body.len()).sum();
-        if !self.storage.device.read_queue.is_bypassed()
+        if !self.storage.device.is_bypassed()
             && let Ok(_space) = self.evictor.reserve_space(byte_count).await
             && let Some(segment) = self.storage.catalog.admit_segment(key)
         {
@@ -141,7 +141,7 @@ impl Appender {
 
     async fn flush_segment(&self, segment: Arc<Segment>, space_error: Option<io::ErrorKind>) {
         let device = &self.storage.device;
-        if !segment.is_written() || device.read_queue.is_bypassed() {
+        if !segment.is_written() || device.is_bypassed() {
             return self.queue_segment(segment);
         }
         let pending = segment.list_pending();

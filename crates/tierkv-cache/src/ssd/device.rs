@@ -12,6 +12,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
 use super::admission::Admission;
+use super::health::ReadCounts;
 use super::read_queue::{QueueKind, ReadQueue};
 use super::statistics::Counts;
 use super::usage::Totals;
@@ -55,7 +56,8 @@ pub(super) struct Device {
     pub directory: Arc<CacheDirectory>,
     pub counts: Arc<Counts>,
     pub admission: Admission,
-    pub read_queue: Arc<ReadQueue>,
+    /// One for each device.
+    read_queues: Box<[Arc<ReadQueue>]>,
     capacity_bytes: AtomicUsize,
     totals: Arc<Totals>,
     faults: Mutex<Faults>,
@@ -74,7 +76,9 @@ impl Device {
         let device_count = directory.get_disk().get_device_count();
         Self {
             directory,
-            read_queue: ReadQueue::new(env, counts.clone(), device_count),
+            read_queues: (0..device_count)
+                .map(|_| ReadQueue::new(env.clone(), counts.clone()))
+                .collect(),
             counts,
             admission: Admission::default(),
             capacity_bytes: capacity_bytes.into(),
@@ -86,6 +90,44 @@ impl Device {
 
     pub fn get_disk(&self) -> &dyn Disk {
         self.directory.get_disk()
+    }
+
+    #[inline]
+    pub fn get_read_queue(&self, device_index: usize) -> &Arc<ReadQueue> {
+        &self.read_queues[device_index]
+    }
+
+    /// Returns whether any device is bypassed. The others still serve lookups, but nothing is written.
+    pub fn is_bypassed(&self) -> bool {
+        self.read_queues.iter().any(|queue| queue.is_bypassed())
+    }
+
+    pub fn may_recover_soon(&self) -> bool {
+        self.read_queues.iter().all(|queue| queue.may_recover_soon())
+    }
+
+    pub fn is_recovering(&self) -> bool {
+        self.read_queues.iter().any(|queue| queue.is_recovering())
+    }
+
+    /// Records that a file opens slowly. Among several devices, only their reads show which one is slow.
+    pub fn record_load_delay(&self) {
+        if let [queue] = &self.read_queues[..] {
+            queue.record_delay();
+        }
+    }
+
+    pub fn get_read_counts(&self) -> ReadCounts {
+        let counts = self.read_queues.iter().map(|queue| queue.get_read_counts());
+        counts.fold(ReadCounts::default(), |total, counts| ReadCounts {
+            timely_count: total.timely_count + counts.timely_count,
+            slow_count: total.slow_count + counts.slow_count,
+        })
+    }
+
+    /// Returns the average latency of the slowest device.
+    pub fn get_read_latency(&self) -> Duration {
+        self.read_queues.iter().map(|queue| queue.get_average_latency()).max().unwrap_or_default()
     }
 
     pub fn set_capacity(&self, capacity_bytes: usize) {
@@ -111,7 +153,7 @@ impl Device {
     pub fn is_slow(&self) -> bool {
         let last_slow_write = self.faults.lock().last_slow_write;
         last_slow_write.is_some_and(|time| time.elapsed() < SLOW_WRITE_DURATION)
-            || self.read_queue.is_bypassed()
+            || self.is_bypassed()
     }
 
     pub fn record_slow_writes(&self) {
@@ -124,7 +166,7 @@ impl Device {
 
     /// Runs one disk operation that no client waits for.
     pub async fn run<T>(&self, operation: impl Future<Output = io::Result<T>>) -> io::Result<T> {
-        if self.read_queue.is_bypassed() {
+        if self.is_bypassed() {
             return Err(io::Error::new(ErrorKind::TimedOut, "the cache disk is not responding"));
         }
         let result = timeout(MAINTENANCE_TIMEOUT, operation).await.unwrap_or_else(|elapsed| {
@@ -195,7 +237,9 @@ impl Device {
         } else {
             let kind =
                 if class == ReadClass::Lookup { QueueKind::Lookup } else { QueueKind::Background };
-            self.read_queue.read_pages(file, first_page, page_count, kind).await
+            self.get_read_queue(file.get_device_index())
+                .read_pages(file, first_page, page_count, kind)
+                .await
         };
         self.record_read(result)
     }

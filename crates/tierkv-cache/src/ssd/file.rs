@@ -117,7 +117,7 @@ pub(super) async fn limit_load<T>(
         ReadClass::Maintenance => load.await,
         _ => tokio::time::timeout(LOAD_TIMEOUT, load)
             .await
-            .inspect_err(|_| device.read_queue.record_delay())?,
+            .inspect_err(|_| device.record_load_delay())?,
     }
 }
 

@@ -39,11 +39,9 @@ impl DiskCache {
             if let Some(answer) = segment.find_pending_row(key, access) {
                 break 'answer answer;
             }
-            let Some(_permit) =
-                device.admission.try_admit(env, || device.read_queue.get_read_counts())
-            else {
+            let Some(_permit) = device.admission.try_admit(env, || device.get_read_counts()) else {
                 // The backlog of a stall is no overload.
-                if device.read_queue.is_recovering() {
+                if device.is_recovering() {
                     break 'answer RowLookup::Stalled;
                 }
                 record_probe("cache.lookup_refused");

@@ -206,13 +206,12 @@ impl DiskCache {
 
     /// Returns whether reads bypass the disk.
     pub fn is_bypassed(&self) -> bool {
-        self.get_storage().is_some_and(|storage| storage.device.read_queue.is_bypassed())
+        self.get_storage().is_some_and(|storage| storage.device.is_bypassed())
     }
 
     /// Returns the average latency of recent lookups, each counted as at most 50 ms.
     pub fn get_read_latency(&self) -> Duration {
-        self.get_storage()
-            .map_or(Duration::ZERO, |storage| storage.device.read_queue.get_average_latency())
+        self.get_storage().map_or(Duration::ZERO, |storage| storage.device.get_read_latency())
     }
 
     /// The files of earlier processes count by level once they are open.

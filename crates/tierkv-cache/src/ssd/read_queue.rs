@@ -1,4 +1,4 @@
-//! Limits the reads that the whole node has in the device, and gives each a short timeout.
+//! Limits the reads that the whole node has in one device, and gives each a short timeout.
 //!
 //! The limits stay below a block device's 256 requests, so that a read's duration measures the device.
 
@@ -24,7 +24,7 @@ use crate::disk::{DiskFile, PageBuffer, PageRead};
 /// A larger read takes one permit of the `Large` queue for each `PAGES_PER_PERMIT`.
 pub(super) const MAX_SMALL_READ_PAGE_COUNT: usize = 16;
 const PAGES_PER_PERMIT: usize = 32;
-/// The permits of the `Lookup`, `Background` and `Large` queues, for each device.
+/// The permits of the `Lookup`, `Background` and `Large` queues.
 const PERMIT_COUNTS: [usize; 3] = [96, 16, 16];
 /// A read that takes longer is slower than the object store.
 pub const SLOW_READ_DURATION: Duration = Duration::from_millis(20);
@@ -64,6 +64,8 @@ const FILE_IS_KEPT: &str = "PendingRead::Queued keeps the file";
 pub(super) struct ReadQueue {
     env: Env,
     counts: Arc<Counts>,
+    timely_count: AtomicU64,
+    slow_count: AtomicU64,
     dispatchers: [Arc<ReadDispatcher>; 3],
     /// False only if `health` is not bypassed.
     may_be_bypassed: AtomicBool,
@@ -72,11 +74,20 @@ pub(super) struct ReadQueue {
 }
 
 impl ReadQueue {
-    pub fn new(env: Env, counts: Arc<Counts>, device_count: usize) -> Arc<Self> {
-        let dispatchers =
-            PERMIT_COUNTS.map(|count| ReadDispatcher::new(env.clone(), count * device_count));
+    pub fn new(env: Env, counts: Arc<Counts>) -> Arc<Self> {
+        let dispatchers = PERMIT_COUNTS.map(|count| ReadDispatcher::new(env.clone(), count));
         let (may_be_bypassed, health, average_latency_ns) = Default::default();
-        Arc::new(Self { env, counts, dispatchers, may_be_bypassed, health, average_latency_ns })
+        let (timely_count, slow_count) = Default::default();
+        Arc::new(Self {
+            env,
+            counts,
+            timely_count,
+            slow_count,
+            dispatchers,
+            may_be_bypassed,
+            health,
+            average_latency_ns,
+        })
     }
 
     #[inline]
@@ -99,7 +110,7 @@ impl ReadQueue {
 
     pub fn get_read_counts(&self) -> ReadCounts {
         let (timely_count, slow_count) =
-            (self.counts.timely_reads_total.get(), self.counts.slow_reads_total.get());
+            (self.timely_count.load(Relaxed), self.slow_count.load(Relaxed));
         ReadCounts { timely_count, slow_count }
     }
 
@@ -199,11 +210,11 @@ impl ReadQueue {
         mut receiver: oneshot::Receiver<PageRead>,
     ) -> io::Result<PageRead> {
         for _ in 0..QUEUE_TIMEOUT.as_millis() / QUEUE_CHECK_INTERVAL.as_millis() {
-            let timely_count = self.counts.timely_reads_total.get();
+            let timely_count = self.timely_count.load(Relaxed);
             let result = timeout(QUEUE_CHECK_INTERVAL, &mut receiver).await;
             if result.is_err()
                 && kind != QueueKind::Large
-                && self.counts.timely_reads_total.get() == timely_count
+                && self.timely_count.load(Relaxed) == timely_count
             {
                 self.record_delay();
             }
@@ -263,7 +274,7 @@ impl ReadQueue {
                 return self.record_timely_read(result, is_probe);
             }
         }
-        self.counts.slow_reads_total.inc();
+        self.slow_count.fetch_add(1, Relaxed);
         self.record_delay();
         timeout(SLOW_READ_TIMEOUT, read).await.inspect_err(|_| self.record_delay())?
     }
@@ -274,7 +285,7 @@ impl ReadQueue {
         result: io::Result<PageBuffer>,
         is_probe: bool,
     ) -> io::Result<PageBuffer> {
-        self.counts.timely_reads_total.inc();
+        self.timely_count.fetch_add(1, Relaxed);
         if is_probe && result.is_ok() {
             self.health.lock().record_timely_probe(Instant::now());
             tracing::info!("the cache disk responds in time again");

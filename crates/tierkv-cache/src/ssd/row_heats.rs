@@ -30,7 +30,7 @@ impl DiskCache {
             match Box::pin(marks::list_levels(device, &segment)).await {
                 Err(error)
                     if error.kind() == io::ErrorKind::TimedOut
-                        && device.read_queue.may_recover_soon()
+                        && device.may_recover_soon()
                         && Instant::now() < deadline => {}
                 result => return result,
             }

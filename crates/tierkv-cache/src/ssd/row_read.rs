@@ -73,7 +73,7 @@ impl<T> RowLookup<T> {
 pub struct SegmentHandle(OnceLock<Arc<Segment>>);
 
 enum ReadState {
-    Pending { read: PendingRead, _permit: Permit },
+    Pending { read: PendingRead, device_index: usize, _permit: Permit },
     Finished(io::Result<PageBuffer>),
     Answered(RowLookup),
 }
@@ -109,18 +109,19 @@ impl DiskCache {
         let source = file.get_pages();
         let location = file.locate_row(position)?;
         let (first_page, page_count) = location.get_page_span();
-        if !(1..=MAX_PAGE_COUNT).contains(&page_count)
-            || device.read_queue.is_bypassed()
-            || !may_start()
-        {
+        let device_index = match &source {
+            Pages::Disk(disk_file) => disk_file.get_device_index(),
+            Pages::Memory(_) => 0,
+        };
+        let queue = device.get_read_queue(device_index);
+        if !(1..=MAX_PAGE_COUNT).contains(&page_count) || queue.is_bypassed() || !may_start() {
             return None;
         }
-        let _permit = device.admission.try_admit(env, || device.read_queue.get_read_counts())?;
+        let _permit = device.admission.try_admit(env, || device.get_read_counts())?;
         let state = match source {
             Pages::Disk(disk_file) => {
-                let queue = &device.read_queue;
                 let read = queue.start_read(disk_file, first_page, page_count, QueueKind::Lookup);
-                ReadState::Pending { read, _permit }
+                ReadState::Pending { read, device_index, _permit }
             }
             Pages::Memory(chunks) => {
                 ReadState::Finished(Ok(copy_pages(&chunks.read(), first_page, page_count)))
@@ -137,9 +138,9 @@ impl RowRead {
 
     #[inline]
     pub fn poll_pages(&mut self, context: &mut Context<'_>) -> Poll<()> {
-        if let ReadState::Pending { read, .. } = &mut self.state {
+        if let ReadState::Pending { read, device_index, .. } = &mut self.state {
             let device = &self.storage.device;
-            let result = ready!(device.read_queue.poll_lookup(read, context));
+            let result = ready!(device.get_read_queue(*device_index).poll_lookup(read, context));
             self.state = ReadState::Finished(device.record_read(result));
         }
         Poll::Ready(())
@@ -200,8 +201,9 @@ impl RowRead {
         {
             ReadState::Answered(answer) => return answer,
             ReadState::Finished(result) => result,
-            ReadState::Pending { read, _permit } => {
-                let (queue, page_count) = (&device.read_queue, self.location.get_page_span().1);
+            ReadState::Pending { read, device_index, _permit } => {
+                let (queue, page_count) =
+                    (device.get_read_queue(device_index), self.location.get_page_span().1);
                 device.record_read(
                     queue.finish_read(read, page_count, QueueKind::Lookup, false).await,
                 )

@@ -91,6 +91,7 @@ impl DiskStatistics {
     pub(super) fn collect(storage: &Storage, pending_bytes: usize) -> Self {
         let (device, usage) = (&storage.device, storage.get_usage());
         let get_level_bytes = |level: u8| usage.owned.level_bytes[usize::from(level)];
+        let read_counts = device.get_read_counts();
         Self {
             capacity_bytes: device.get_limit_bytes(),
             used_bytes: usage.get_used_bytes() - usage.reserved_bytes,
@@ -104,7 +105,9 @@ impl DiskStatistics {
             pending_bytes,
             files: usage.file_count,
             is_slow: device.is_slow().into(),
-            read_latency_seconds: device.read_queue.get_average_latency().as_secs_f64(),
+            read_latency_seconds: device.get_read_latency().as_secs_f64(),
+            timely_reads_total: read_counts.timely_count,
+            slow_reads_total: read_counts.slow_count,
             ..device.counts.get_statistics()
         }
     }

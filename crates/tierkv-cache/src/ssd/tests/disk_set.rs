@@ -85,3 +85,15 @@ async fn each_disk_adds_its_own_reads_in_flight() {
         assert_eq!(start_time.elapsed(), Duration::from_millis(expected_ms));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn hung_disk_delays_no_lookup_of_the_others() {
+    let disks = [1, 2, 3].map(MemoryDisk::new);
+    let cache = fill_disks(&disks).await;
+    let expected_count = SEGMENT_COUNT as usize - disks[1].take_snapshot().len();
+    disks[1].set_faults(DiskFaults { latency: Duration::from_secs(3600), ..DiskFaults::default() });
+    for _ in 0..50 {
+        assert_eq!(count_cached_segments(&cache).await, expected_count);
+    }
+    assert!(cache.is_bypassed());
+}

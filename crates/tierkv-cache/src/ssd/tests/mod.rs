@@ -11,9 +11,8 @@ mod slow_disk;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use bytes::Bytes;
 use tierkv_format::{Expiry, Key, KeyHasher, Record, RecordKind};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use super::*;
 use crate::disk::{Disk, MemoryDisk};
