@@ -16,6 +16,14 @@ pub struct PhaseReport {
     pub intervals: Vec<Summary>,
 }
 
+impl PhaseReport {
+    pub(crate) fn check_answers(&self) -> anyhow::Result<()> {
+        let (count, examples) = (self.total.counts.wrong_answers, &self.wrong_answer_examples);
+        anyhow::ensure!(count == 0, "{count} answers were wrong: {examples:?}");
+        Ok(())
+    }
+}
+
 /// Called with each interval as it ends.
 pub type IntervalObserver<'a> = &'a mut dyn FnMut(&Summary);
 

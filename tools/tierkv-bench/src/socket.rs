@@ -9,6 +9,8 @@ use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Registry, Token};
 use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 
+use crate::client::Client;
+
 const TIMER_TOKEN: Token = Token(usize::MAX);
 const MAX_READ_LENGTH: usize = 256 << 10;
 
@@ -35,6 +37,12 @@ impl Socket {
             consumed_length: 0,
             received_length: 0,
         })
+    }
+
+    pub fn from_client(client: Client, registry: &Registry, token: usize) -> io::Result<Self> {
+        let stream = client.into_stream();
+        stream.set_nonblocking(true)?;
+        Self::register(TcpStream::from_std(stream), registry, token)
     }
 
     /// False while no byte has been sent, so that no pending write can have been applied.

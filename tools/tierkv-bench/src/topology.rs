@@ -83,6 +83,14 @@ impl Topology {
         Ok(topology)
     }
 
+    /// Waits until the server has set up the connection of `client`, which is not to be timed.
+    pub(crate) fn prepare_client(&self, client: &mut Client) -> std::io::Result<()> {
+        match self.has_endpoints {
+            true => client.execute(&["PING"]).map(drop),
+            false => client.declare_direct_routing(),
+        }
+    }
+
     pub fn get_owner(&self, slot: u16) -> SocketAddr {
         self.nodes[usize::from(self.owners[usize::from(slot)])]
     }
@@ -157,10 +165,14 @@ impl TopologyWatcher {
     /// Assigns the slots round-robin to the non-cluster endpoints at `addresses`, so that most requests
     /// are forwarded. The topology is never refreshed.
     pub fn create_for_endpoints(addresses: &[SocketAddr]) -> Arc<Self> {
-        Arc::new(Self::new(Topology {
+        Self::create_fixed(Topology {
             has_endpoints: false,
             ..Topology::from_endpoints(addresses.to_vec())
-        }))
+        })
+    }
+
+    pub(crate) fn create_fixed(topology: Topology) -> Arc<Self> {
+        Arc::new(Self::new(topology))
     }
 
     fn new(topology: Topology) -> Self {

@@ -94,20 +94,13 @@ impl BackfillArgs {
                 let trial = experiment.run_trial(load, self.profile.as_deref());
                 anyhow::Ok((trial?, backfill.join().expect("the backfill panicked")?))
             })?;
-            check_answers(&backfill)?;
+            backfill.check_answers()?;
             let system = system.label.clone();
             runs.push(BackfillRun { system, without_backfill, with_backfill, backfill });
         }
-        check_answers(&session.verify_rows()?)?;
+        session.verify_rows()?.check_answers()?;
         experiment.verify_rows()
     }
-}
-
-fn check_answers(report: &PhaseReport) -> anyhow::Result<()> {
-    let (wrong_count, examples) =
-        (report.total.counts.wrong_answers, &report.wrong_answer_examples);
-    ensure!(wrong_count == 0, "the backfill got {wrong_count} wrong answers: {examples:?}");
-    Ok(())
 }
 
 pub fn run_backfill_scenario(args: &BackfillArgs) -> anyhow::Result<()> {

@@ -14,7 +14,7 @@ use super::idle_polling::IdlePolling;
 use super::options::{CacheSizes, CpuLayout, MachineOptions};
 use super::page_cache::PageCacheEviction;
 use super::scratch_directory::ScratchDirectory;
-use super::system::{Peer, Program, System, list_node_settings};
+use super::system::{Peer, Program, System, create_proxy_command, list_node_settings};
 use crate::client::{Credentials, resolve_address};
 use crate::earlier_writes::fetch_status;
 use crate::resources::{StoreTotals, fetch_cpu_seconds, read_cpu_time};
@@ -28,7 +28,7 @@ const BUCKET: &str = "bench";
 const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Returns the command of a server from its name, its address and its directory.
-type CommandFactory = Box<dyn Fn(&str, SocketAddr, &Path) -> Command>;
+type CommandFactory = Box<dyn Fn(&str, SocketAddr, &Path) -> Command + Send>;
 
 /// Includes every thread.
 fn read_cpu_seconds(process: &Process) -> Option<f64> {
@@ -47,13 +47,22 @@ impl Profiler {
     }
 }
 
+struct Proxy {
+    /// The server whose CPUs it shares.
+    node_index: usize,
+    address: SocketAddr,
+    process: Process,
+}
+
 pub struct Deployment {
     program: Program,
     pub credentials: Credentials,
     pub cpus: CpuLayout,
     pub addresses: Vec<SocketAddr>,
-    pub uses_endpoints: bool,
+    uses_endpoints: bool,
+    entry_node_count: usize,
     servers: Vec<Process>,
+    proxies: Vec<Proxy>,
     create_server_command: Option<CommandFactory>,
     /// The stand-in, and its URL.
     store: Option<(Process, String)>,
@@ -96,7 +105,9 @@ impl Deployment {
                 .then(|| PageCacheEviction::start(data_directory.clone(), cpus.store.clone())),
             cpus,
             addresses: Vec::new(),
-            uses_endpoints: false,
+            uses_endpoints: !system.is_direct && !machine.direct,
+            entry_node_count: machine.entry_nodes.unwrap_or(machine.nodes).into(),
+            proxies: Vec::new(),
             servers: Vec::new(),
             create_server_command: None,
             store: None,
@@ -111,10 +122,13 @@ impl Deployment {
                     Topology::fetch(address, &machine.credentials, TIMEOUT)?.nodes;
             }
             Program::Peer(peer) => {
-                let (peer, machine) = (*peer, machine.clone());
+                let (peer, node_cores, machine) = (*peer, machine.node_cores, machine.clone());
                 deployment.start_servers(system, move |_, address, directory| {
                     peer.create_command(address.port(), directory, sizes, &machine)
-                })?
+                })?;
+                if peer == Peer::ProxiedValkey {
+                    deployment.start_proxies(node_cores)?;
+                }
             }
             Program::Tierkv(binary) => {
                 let launcher = Launcher::new(binary, BUCKET, deployment.start_store(machine)?);
@@ -167,7 +181,7 @@ impl Deployment {
     fn start_servers(
         &mut self,
         system: &System,
-        create_command: impl Fn(&str, SocketAddr, &Path) -> Command + 'static,
+        create_command: impl Fn(&str, SocketAddr, &Path) -> Command + Send + 'static,
     ) -> anyhow::Result<()> {
         let addresses = self.cpus.nodes.iter().map(|_| self.ports.allocate_address());
         self.addresses = addresses.collect::<Result<_, _>>()?;
@@ -178,6 +192,22 @@ impl Deployment {
             command
         }));
         self.restart_servers(true)
+    }
+
+    fn start_proxies(&mut self, count_per_node: u16) -> anyhow::Result<()> {
+        for node_index in 0..self.entry_node_count.min(self.addresses.len()) {
+            for index in 0..count_per_node {
+                let (address, directory) =
+                    (self.ports.allocate_address()?, self.directories[0].path());
+                let command = create_proxy_command(address, &self.addresses, directory)?;
+                let name = format!("proxy-{node_index}-{index}");
+                let mut process =
+                    self.spawn_process(command, &name, &self.cpus.nodes[node_index])?;
+                process.wait_until_listening(address)?;
+                self.proxies.push(Proxy { node_index, address, process });
+            }
+        }
+        Ok(())
     }
 
     /// Kills the last node, and waits until the others serve its namespaces.
@@ -235,7 +265,8 @@ impl Deployment {
 
     pub fn check_running(&mut self) -> anyhow::Result<()> {
         let store = self.store.iter_mut().map(|(process, _)| process);
-        store.chain(&mut self.servers).try_for_each(Process::check_running)
+        let proxies = self.proxies.iter_mut().map(|proxy| &mut proxy.process);
+        store.chain(&mut self.servers).chain(proxies).try_for_each(Process::check_running)
     }
 
     fn is_converged(&self) -> bool {
@@ -258,6 +289,9 @@ impl Deployment {
     pub fn fetch_topology(&self) -> anyhow::Result<Topology> {
         if self.uses_endpoints && matches!(self.program, Program::Tierkv(_)) {
             let endpoints = self.addresses.iter().copied().map(get_proxy_address);
+            return Ok(Topology::from_endpoints(endpoints.take(self.entry_node_count).collect()));
+        } else if !self.proxies.is_empty() {
+            let endpoints = self.proxies.iter().map(|proxy| proxy.address);
             return Ok(Topology::from_endpoints(endpoints.collect()));
         } else if !matches!(self.program, Program::Peer(_)) {
             return Topology::fetch(self.addresses[0], &self.credentials, TIMEOUT);
@@ -274,10 +308,13 @@ impl Deployment {
         self.store.as_ref().map_or(Ok(StoreTotals::default()), |(_, url)| StoreTotals::fetch(url))
     }
 
-    /// Returns each server's CPU time, or NaN where it is unknown.
+    /// Returns each server's CPU time with that of its proxies, or NaN where it is unknown.
     pub fn read_server_cpu_seconds(&self) -> Vec<f64> {
         let read_seconds = |(index, &address)| match self.servers.get(index) {
-            Some(process) => read_cpu_seconds(process),
+            Some(process) => {
+                let proxies = self.proxies.iter().filter(|proxy| proxy.node_index == index);
+                proxies.map(|proxy| &proxy.process).chain([process]).map(read_cpu_seconds).sum()
+            }
             None => fetch_cpu_seconds(address, &self.credentials),
         };
         self.addresses

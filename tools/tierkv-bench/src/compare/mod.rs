@@ -8,6 +8,7 @@ mod page_cache;
 mod roofline;
 mod scratch_directory;
 mod search;
+mod stress;
 mod summary;
 mod system;
 #[cfg(test)]
@@ -28,18 +29,21 @@ use serde::Serialize;
 pub use self::backfill::{BackfillArgs, run_backfill_scenario};
 use self::options::{CacheMode, MachineOptions, NumberList};
 use self::search::{CapacitySearch, Step};
+pub use self::stress::{StressArgs, run_stress_scenario};
 use self::summary::Comparison;
 use self::system::System;
 pub use self::tiers::{TierArgs, run_tier_scenario};
 use self::trial::{Experiment, Trial};
 use crate::mixed::{OfferedLoad, VelocityMix, Workload};
+use crate::options::SizeRange;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct CompareArgs {
-    /// A system to measure; repeat the option for several. It is tierkv (this binary), valkey,
-    /// valkey-fsync or kvrocks; or 'LABEL=[VARIABLE=VALUE ...] PROGRAM [FLAG ...]', where PROGRAM is
-    /// one of those or the path of a tierkv binary; or LABEL=@HOST:PORT for a running system
-    #[arg(long = "system", value_name = "SYSTEM", default_values = ["tierkv", "valkey", "valkey-fsync", "kvrocks"])]
+    /// A system to measure; repeat the option for several. It is tierkv (this binary's endpoints),
+    /// tierkv-direct (its direct ports), valkey, valkey-proxy (behind nutcracker), valkey-fsync or
+    /// kvrocks; or 'LABEL=[VARIABLE=VALUE ...] PROGRAM [FLAG ...]', where PROGRAM is
+    /// one of those, or PATH or direct:PATH of a tierkv binary; or LABEL=@HOST:PORT for a running system
+    #[arg(long = "system", value_name = "SYSTEM", default_values = ["tierkv", "valkey", "valkey-proxy", "valkey-fsync", "kvrocks"])]
     systems: Vec<System>,
     /// Workload seeds, such as 1-4,9. Odd ones have small rows, even ones large rows or a backfill,
     /// and 0 is the fraud-scoring job
@@ -51,9 +55,12 @@ pub struct CompareArgs {
     /// Let the seeds select workloads of velocity features instead
     #[arg(long, value_enum, value_name = "MIX", conflicts_with = "workloads")]
     velocity: Option<VelocityMix>,
-    /// Send the load to the endpoints of the tierkv nodes that this command starts, instead of each key's owner
+    /// Rows per fetch, N or MIN-MAX [default: that of each workload]
     #[arg(long)]
-    endpoint: bool,
+    fetch_width: Option<SizeRange>,
+    /// Row writes for each row read [default: that of each workload]
+    #[arg(long, value_name = "RATIO")]
+    writes_per_read: Option<f64>,
     /// Print the workloads as JSON, and exit
     #[arg(long)]
     print_workloads: bool,
@@ -163,7 +170,6 @@ impl CompareArgs {
             self.caches.get_sizes(workload),
             &self.machine,
         )?;
-        experiment.deployment.uses_endpoints = self.endpoint;
         let mut run = Run { seed: workload.seed, system: system.label.clone(), ..Run::default() };
         let result = self.run_trials(&mut experiment, &mut run.trials).and_then(|result_index| {
             experiment.verify_rows()?;
@@ -197,7 +203,12 @@ fn print_report(
 
 pub fn run_comparison(args: &CompareArgs) -> anyhow::Result<()> {
     let mut workloads = args.load_workloads()?;
-    workloads.iter_mut().for_each(|workload| args.caches.restrict_hot_set(workload));
+    for workload in &mut workloads {
+        args.caches.restrict_hot_set(workload);
+        workload.fetch_width = args.fetch_width.unwrap_or(workload.fetch_width);
+        workload.writes_per_read = args.writes_per_read.unwrap_or(workload.writes_per_read);
+        workload.validate()?;
+    }
     if args.print_workloads {
         return Ok(writeln!(std::io::stdout(), "{}", serde_json::to_string_pretty(&workloads)?)?);
     }

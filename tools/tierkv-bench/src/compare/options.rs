@@ -94,6 +94,15 @@ pub struct MachineOptions {
     /// CPUs of each server process
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
     pub node_cores: u16,
+    /// Let all servers share this many CPUs, as a large cluster on one machine must
+    #[arg(long, value_name = "COUNT", value_parser = value_parser!(u16).range(1..))]
+    pub server_cores: Option<u16>,
+    /// Send the load of every tierkv system to each key's owner, instead of to the endpoints
+    #[arg(long)]
+    pub direct: bool,
+    /// Use the endpoints or proxies of only this many nodes [default: all]
+    #[arg(long, value_name = "COUNT", conflicts_with = "direct", value_parser = value_parser!(u16).range(1..))]
+    pub entry_nodes: Option<u16>,
     /// CPUs of the S3 stand-in
     #[arg(long, default_value_t = 2, value_parser = value_parser!(u16).range(1..))]
     pub store_cores: u16,
@@ -148,7 +157,9 @@ impl MachineOptions {
         let allowed_cpus = list_allowed_cpus()?;
         let (node_count, store_cores) =
             if has_servers { (self.nodes, self.store_cores) } else { (0, 0) };
-        let required_count = usize::from(node_count) * usize::from(self.node_cores)
+        let shared_cores = self.server_cores.filter(|_| has_servers);
+        let required_count = shared_cores
+            .map_or(usize::from(node_count) * usize::from(self.node_cores), usize::from)
             + usize::from(store_cores)
             + usize::from(self.generator_cores);
         ensure!(
@@ -159,8 +170,11 @@ impl MachineOptions {
         );
         let mut cpus = allowed_cpus.into_iter().cycle();
         let mut take_cpus = |count: u16| cpus.by_ref().take(count.into()).collect();
+        let shared_cpus: Option<Vec<_>> = shared_cores.map(&mut take_cpus);
         Ok(CpuLayout {
-            nodes: (0..node_count).map(|_| take_cpus(self.node_cores)).collect(),
+            nodes: (0..node_count)
+                .map(|_| shared_cpus.clone().unwrap_or_else(|| take_cpus(self.node_cores)))
+                .collect(),
             store: take_cpus(store_cores),
             generator: take_cpus(self.generator_cores),
         })

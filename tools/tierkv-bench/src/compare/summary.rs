@@ -12,6 +12,7 @@ use crate::mixed::{Workload, WorkloadClass};
 
 /// The baseline whose capacity is the better of these systems'.
 const DURABLE_BASELINE: (&str, &[&str]) = ("durable-peers", &["valkey-fsync", "kvrocks"]);
+const PROXY_BASELINE: &str = "valkey-proxy";
 
 /// The median run of one seed and system.
 #[derive(Serialize)]
@@ -23,6 +24,7 @@ pub struct SeedResult {
     rate: f64,
     rates_of_runs: Vec<f64>,
     fetch_p99_ms: Option<f64>,
+    write_p50_ms: Option<f64>,
     write_p99_ms: Option<f64>,
     server_cpu_us_per_operation: Option<f64>,
     /// Set if the last failed trial may not be the system's fault, so that `rate` is a lower bound.
@@ -82,6 +84,7 @@ impl SeedResult {
             rate: median.get_rate(),
             rates_of_runs,
             fetch_p99_ms: median.get_fetch_p99_ms(),
+            write_p50_ms: trial.map(|trial| trial.run.total.write_latency.p50_ms),
             write_p99_ms: trial.map(|trial| trial.run.total.write_latency.p99_ms),
             server_cpu_us_per_operation: trial.map(|trial| trial.usage.server_cpu_us_per_operation),
             limited_by: median
@@ -150,6 +153,7 @@ impl Comparison {
         }
         for seed_results in results.chunks_mut(systems.len()).filter(|_| has_ratios) {
             add_ratios(seed_results, (baseline, &[baseline]));
+            add_ratios(seed_results, (PROXY_BASELINE, &[PROXY_BASELINE]));
             add_ratios(seed_results, DURABLE_BASELINE);
         }
         let mut aggregates = Vec::new();
@@ -173,7 +177,12 @@ impl fmt::Display for SeedResult {
     fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
         let class = format!("{:?}", self.class);
         write!(output, "{:4}  {class:5}  {:14} {:12.0}", self.seed, self.system, self.rate)?;
-        for figure in [self.fetch_p99_ms, self.write_p99_ms, self.server_cpu_us_per_operation] {
+        for figure in [
+            self.fetch_p99_ms,
+            self.write_p50_ms,
+            self.write_p99_ms,
+            self.server_cpu_us_per_operation,
+        ] {
             write!(output, " {:>13}", figure.map_or("-".into(), |figure| format!("{figure:.2}")))?;
         }
         self.ratios
@@ -190,7 +199,7 @@ impl fmt::Display for Comparison {
     fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             output,
-            "seed  class  system         operations/s  fetch p99 ms  write p99 ms  server us/op"
+            "seed  class  system         operations/s  fetch p99 ms  write p50 ms  write p99 ms  server us/op"
         )?;
         self.results.iter().try_for_each(|result| write!(output, "\n{result}"))?;
         for Aggregate { system, baseline, class, geometric_mean, worst_ratio, worst_seed } in

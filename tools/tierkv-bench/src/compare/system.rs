@@ -1,13 +1,17 @@
 //! The systems that can be measured, and the settings with which they start.
 
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::str::FromStr;
 
 use anyhow::{Context, ensure};
+use tierkv_testkit::ports::get_peer_address;
 
 use super::options::{CacheSizes, MachineOptions};
 
+const DIRECT_PREFIX: &str = "direct:";
+const PROXY_PROGRAM: &str = "nutcracker";
 const MIB: f64 = (1 << 20) as f64;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -20,7 +24,11 @@ pub enum Program {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Peer {
-    Valkey { has_fsync: bool },
+    Valkey {
+        has_fsync: bool,
+    },
+    /// Each server shares its CPUs with one nutcracker process for each of them.
+    ProxiedValkey,
     Kvrocks,
 }
 
@@ -28,6 +36,8 @@ pub enum Peer {
 pub struct System {
     pub label: String,
     pub program: Program,
+    /// The load of a tierkv cluster goes to its direct ports.
+    pub is_direct: bool,
     pub variables: Vec<(String, String)>,
     pub flags: Vec<String>,
 }
@@ -47,10 +57,12 @@ impl FromStr for System {
             std::iter::from_fn(|| words.next_if(|word| word.contains('='))?.split_once('='))
                 .map(|(name, value)| (name.to_owned(), value.to_owned()))
                 .collect();
-        let program = match words.next().context("PROGRAM is missing")? {
-            "tierkv" => Program::Tierkv(std::env::current_exe()?),
+        let name = words.next().context("PROGRAM is missing")?;
+        let program = match name.strip_prefix(DIRECT_PREFIX).unwrap_or(name) {
+            "tierkv" | "tierkv-direct" => Program::Tierkv(std::env::current_exe()?),
             "valkey" => Program::Peer(Peer::Valkey { has_fsync: false }),
             "valkey-fsync" => Program::Peer(Peer::Valkey { has_fsync: true }),
+            "valkey-proxy" => Program::Peer(Peer::ProxiedValkey),
             "kvrocks" => Program::Peer(Peer::Kvrocks),
             address if address.starts_with('@') => Program::Running(address[1..].to_owned()),
             path => Program::Tierkv(std::path::absolute(path)?),
@@ -58,6 +70,7 @@ impl FromStr for System {
         Ok(Self {
             label: label.to_owned(),
             program,
+            is_direct: name == "tierkv-direct" || name.starts_with(DIRECT_PREFIX),
             variables,
             flags: words.map(str::to_owned).collect(),
         })
@@ -68,14 +81,17 @@ impl System {
     /// Fails if the program cannot be started, before other systems have run for minutes.
     pub fn check_program(&self) -> anyhow::Result<()> {
         let path = match &self.program {
-            Program::Tierkv(path) => path,
+            Program::Tierkv(path) => path.as_path(),
             Program::Peer(peer) => Path::new(peer.get_program_name()),
             Program::Running(_) => return Ok(()),
         };
-        let output = Command::new(path).arg("--version").output();
-        output
-            .map(drop)
-            .with_context(|| format!("cannot run {} for --system {}", path.display(), self.label))
+        let has_proxy = self.program == Program::Peer(Peer::ProxiedValkey);
+        for path in [path].into_iter().chain(has_proxy.then(|| Path::new(PROXY_PROGRAM))) {
+            let describe_failure =
+                || format!("cannot run {} for --system {}", path.display(), self.label);
+            Command::new(path).arg("--version").output().with_context(describe_failure)?;
+        }
+        Ok(())
     }
 }
 
@@ -95,9 +111,9 @@ impl Peer {
         let mut command = Command::new(self.get_program_name());
         command.args(["--bind", "127.0.0.1", "--port", &port.to_string(), "--dir"]).arg(directory);
         let thread_count = machine.node_cores.to_string();
-        if let Self::Valkey { has_fsync } = self {
+        if self != Self::Kvrocks {
             command.args(["--save", "", "--io-threads", &thread_count]);
-            if has_fsync {
+            if self == (Self::Valkey { has_fsync: true }) {
                 command.args(["--appendonly", "yes", "--appendfsync", "always"]);
                 // A rewrite would share the server's core, and cost it most of its capacity.
                 command.args(["--auto-aof-rewrite-percentage", "0"]);
@@ -116,6 +132,27 @@ impl Peer {
         ]);
         command
     }
+}
+
+/// Writes the configuration of a proxy for `servers` into `directory`, and returns its command.
+pub fn create_proxy_command(
+    address: SocketAddr,
+    servers: &[SocketAddr],
+    directory: &Path,
+) -> std::io::Result<Command> {
+    let path = directory.join(format!("proxy-{}.yml", address.port()));
+    let servers: String = servers.iter().map(|server| format!("    - {server}:1\n")).collect();
+    let settings = "  hash: murmur\n  distribution: modula\n  redis: true\n  preconnect: true";
+    std::fs::write(
+        &path,
+        format!("pool:\n  listen: {address}\n{settings}\n  servers:\n{servers}"),
+    )?;
+    let statistics_port = get_peer_address(address).port().to_string();
+    let mut command = Command::new(PROXY_PROGRAM);
+    command.args(["--stats-addr", "127.0.0.1", "--stats-port", &statistics_port]);
+    // Each request takes one buffer, so the default of 16 KiB slows long pipelines.
+    command.args(["--mbuf-size", "4096", "--conf-file"]).arg(path);
+    Ok(command)
 }
 
 /// Lists the settings of a tierkv node that differ from the defaults, by flag name.

@@ -11,7 +11,7 @@ use serde_json::Value;
 
 use super::deployment::Deployment;
 use super::options::{CacheSizes, MachineOptions};
-use super::system::System;
+use super::system::{Peer, Program, System};
 use crate::mixed::{OfferedLoad, Session, Workload};
 use crate::phase::PhaseReport;
 use crate::report::format_counts;
@@ -250,10 +250,14 @@ pub struct Experiment {
 impl Experiment {
     pub fn start(
         system: &System,
-        workload: Workload,
+        mut workload: Workload,
         sizes: CacheSizes,
         machine: &MachineOptions,
     ) -> anyhow::Result<Self> {
+        if system.program == Program::Peer(Peer::ProxiedValkey) {
+            // nutcracker has no MULTI, so it gets the same writes singly.
+            workload.tables.iter_mut().for_each(|table| table.transaction_share = 0.0);
+        }
         let deployment = Deployment::start(system, sizes, machine, workload.has_collections())?;
         let (credentials, cpus) =
             (deployment.credentials.clone(), deployment.cpus.generator.clone());

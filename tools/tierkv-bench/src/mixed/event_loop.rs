@@ -2,7 +2,6 @@
 //! replies nor a large write delays the fetches that are being timed.
 
 use std::io;
-use std::net::SocketAddr;
 use std::sync::{OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
@@ -14,6 +13,7 @@ use super::sender::Sender;
 use crate::client::{Client, Credentials};
 use crate::socket::{Poller, Socket};
 use crate::statistics::Statistics;
+use crate::topology::Topology;
 use crate::worker::Schedule;
 
 pub const REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -60,20 +60,17 @@ impl<'a> EventLoop<'a> {
     pub fn connect(
         sender: Sender<'a>,
         checker: Checker<'a>,
-        nodes: &[SocketAddr],
+        topology: &Topology,
         credentials: &Credentials,
     ) -> anyhow::Result<Self> {
         let poller = Poller::new()?;
         let open_socket = |address, token| {
             let mut client = Client::connect(address, credentials, TIMEOUT)?;
-            // The reply shows that the server has set up the connection, which is not to be timed.
-            client.declare_direct_routing()?;
-            let stream = client.into_stream();
-            stream.set_nonblocking(true)?;
-            Socket::register(mio::net::TcpStream::from_std(stream), poller.get_registry(), token)
+            topology.prepare_client(&mut client)?;
+            Socket::from_client(client, poller.get_registry(), token)
         };
         let connections = (0..sender.pipelines.len()).map(|token| {
-            let address = nodes[token / sender.get_connections_per_node()];
+            let address = topology.nodes[token / sender.get_connections_per_node()];
             let socket = open_socket(address, token)
                 .with_context(|| format!("cannot connect to {address}"))?;
             Ok(Connection {

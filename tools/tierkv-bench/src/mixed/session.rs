@@ -156,7 +156,7 @@ impl Session {
             let sender = Sender::new(&self.dataset, &self.topology, &self.workload, count);
             let checker = Checker::new(&self.dataset);
             let event_loop =
-                EventLoop::connect(sender, checker, &self.topology.nodes, &self.credentials)?;
+                EventLoop::connect(sender, checker, &self.topology, &self.credentials)?;
             Ok((event_loop, create_source(Partition { index, count }), self.cpus[index]))
         });
         let workers = workers.collect::<anyhow::Result<Vec<_>>>()?;
