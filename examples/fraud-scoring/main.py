@@ -1,4 +1,4 @@
-"""Scores payments with Feast features and a sliding window, then erases one card."""
+"""Scores payments with Feast features and a sliding window, limits PIN attempts, then erases one card."""
 
 import argparse
 import asyncio
@@ -18,6 +18,16 @@ VELOCITY_WINDOW_SECONDS = 600
 MAX_PAYMENTS_PER_WINDOW = 3
 DECLINE_SCORE = 2
 FETCH_TIMEOUT_SECONDS = 2
+MAX_PIN_ATTEMPTS = 3
+
+# Checks and counts in one step, so concurrent attempts cannot exceed the limit.
+ADMIT_ATTEMPT = tierkv.Script("""
+local now, id, window, limit = ARGV[1], ARGV[2], ARGV[3], tonumber(ARGV[4])
+redis.call('ZREMRANGEBYSCORE', KEYS[1], '-inf', now - window)
+if redis.call('ZCARD', KEYS[1]) >= limit then return 0 end
+redis.call('ZADD', KEYS[1], now, id)
+return redis.call('EXPIRE', KEYS[1], window)
+""")
 
 
 @dataclass(frozen=True)
@@ -34,8 +44,12 @@ def get_velocity_key(card_id: int) -> str:
     return f"fraud_example:velocity:{card_id}"
 
 
+def get_attempt_key(card_id: int) -> str:
+    return f"fraud_example:pin_attempts:{card_id}"
+
+
 def list_card_keys(card_id: int) -> list[bytes | str]:
-    return [get_profile_key(card_id), get_velocity_key(card_id)]
+    return [get_profile_key(card_id), get_velocity_key(card_id), get_attempt_key(card_id)]
 
 
 async def count_payments(client: tierkv.AsyncClient, payment: Payment) -> int:
@@ -86,6 +100,21 @@ async def process_payments(address: str, store: FeatureStore, payments: list[Pay
             print(f"payments of erased cards that are not recorded: {writer.erased_count}")
 
 
+async def admit_pin_attempt(client: tierkv.AsyncClient, card_id: int) -> bool:
+    """Enforce a hard limit. Unlike `count_payments`, this waits for a commit."""
+    attempt_id = tierkv.create_request_id()
+    arguments = (time.time(), attempt_id, VELOCITY_WINDOW_SECONDS, MAX_PIN_ATTEMPTS)
+    command = ADMIT_ATTEMPT.create_write([get_attempt_key(card_id)], *arguments)
+    return bool(await client.write(command, request_id=attempt_id))
+
+
+async def process_pin_attempts(address: str, card_id: int, attempt_count: int) -> None:
+    async with tierkv.AsyncClient(f"redis://{address}") as client:
+        attempts = [admit_pin_attempt(client, card_id) for _ in range(attempt_count)]
+        admitted_count = sum(await asyncio.gather(*attempts))
+    print(f"card {card_id}: {admitted_count} of {attempt_count} concurrent PIN attempts admitted")
+
+
 def erase_card(client: tierkv.Client, card_id: int, wait_seconds: float) -> str:
     """Delete the card's keys, and wait up to `wait_seconds` for their physical erasure."""
     receipts = {key: client.erase(key) for key in list_card_keys(card_id)}
@@ -118,13 +147,15 @@ def main() -> None:
     ):
         unblock_card(arguments.address, 5)
         store = materialize_profiles(arguments.address, Path(directory), CARD_COUNT)
-        # An earlier run leaves payments.
-        client.execute_batch([("DEL", get_velocity_key(card_id)) for card_id in (4, 5, 6)])
+        # An earlier run leaves payments and attempts.
+        old_keys = [*map(get_velocity_key, (4, 5, 6)), get_attempt_key(6)]
+        client.execute_batch([("DEL", key) for key in old_keys])
 
         redelivered = Payment(4, 35.0, "NZ")
         burst = [Payment(5, 9.99, "BR") for _ in range(4)]
         payments = [redelivered, redelivered, *burst, Payment(6, 2500.0, "JP")]
         asyncio.run(process_payments(arguments.address, store, payments))
+        asyncio.run(process_pin_attempts(arguments.address, 6, 10))
 
         print(f"card 5 is deleted; erasure is {erase_card(client, 5, arguments.erasure_wait)}")
         asyncio.run(process_payments(arguments.address, store, [Payment(5, 9.99, "BR")]))

@@ -16,6 +16,7 @@ card 5, payment 2: approve ['abroad']
 card 5, payment 3: approve ['abroad']
 card 5, payment 4: decline ['abroad', 'high velocity']
 card 6, payment 1: decline ['large amount', 'abroad']
+card 6: 3 of 10 concurrent PIN attempts admitted
 card 5 is deleted; erasure is complete
 card 5, payment 1: approve ['no profile']
 payments of erased cards that are not recorded: 1

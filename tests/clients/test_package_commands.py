@@ -54,3 +54,16 @@ async def test_a_replayed_pop_runs_once_and_fails_no_writer(url: str) -> None:
                 reply = await writer.submit(("LMPOP", 1, "list", "LEFT"), request_id="pop")
         assert isinstance(reply.exception(), tierkv.AlreadyAppliedError)
         assert await client.fetch([("LRANGE", "list", 0, -1)], timeout=30) == [[b"second"]]
+
+
+@pytest.mark.anyio
+async def test_a_script_runs_once_in_both_clients(url: str) -> None:
+    script = tierkv.Script("return redis.call(ARGV[1], KEYS[1])")
+    increment = script.create_write(["counter"], "INCR")
+    with tierkv.Client.from_url(url) as client:
+        assert client.execute_once(*increment, request_id="script") == 1
+        assert client.execute_transaction([increment, increment]) == [2, 3]
+    async with tierkv.AsyncClient(url) as async_client:
+        assert await async_client.write(increment, request_id="script") == 1
+        read = script.create_read(["counter"], "GET")
+        assert await async_client.fetch([read], timeout=30) == [b"3"]

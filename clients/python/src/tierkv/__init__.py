@@ -14,6 +14,7 @@ from tierkv.errors import (
     WriterFailedError,
 )
 from tierkv.requests import Command, create_request_id
+from tierkv.scripts import Script
 from tierkv.writer import Writer
 
 __all__ = [
@@ -27,6 +28,7 @@ __all__ = [
     "IndeterminateError",
     "NotErasedError",
     "NotSentError",
+    "Script",
     "UsedRequestIdError",
     "Writer",
     "WriterFailedError",

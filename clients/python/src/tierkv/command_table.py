@@ -15,6 +15,7 @@ READ_COMMANDS = {
     *("SSCAN", "SUNION", "SINTER", "SDIFF", "SINTERCARD"),
     *("LLEN", "LINDEX", "LRANGE", "LPOS", "TOUCH"),
     *("GETBIT", "BITCOUNT", "BITPOS", "BITFIELD_RO", "PFCOUNT", "HRANDFIELD"),
+    *("EVAL_RO", "EVALSHA_RO"),
 }
 _KEY_RANGES = {
     **dict.fromkeys(["DEL", "UNLINK", "ERASE"], slice(1, None)),
@@ -24,8 +25,9 @@ _KEY_RANGES = {
     **dict.fromkeys(["RENAME", "RENAMENX", "COPY"], slice(1, 3)),
     "BITOP": slice(2, None),
 }
-# The index of the argument that counts the keys behind it. Any argument before it is a key too.
+# The index of the argument that counts the keys behind it. A key or a script may precede it.
 _KEY_COUNT_INDEXES = {"LMPOP": 1, "ZMPOP": 1, "ZUNIONSTORE": 2, "ZINTERSTORE": 2, "ZDIFFSTORE": 2}
+_KEY_COUNT_INDEXES |= {"EVAL": 2, "EVALSHA": 2}
 
 
 def list_keys(command: Command) -> list[Any]:
@@ -36,4 +38,5 @@ def list_keys(command: Command) -> list[Any]:
     counted_keys = command[index + 1 :]
     if not counted_keys or int(command[index]) < 1:
         raise ValueError(f"{name} needs a key count of at least 1, followed by those keys")
-    return [*command[1:index], *counted_keys[: int(command[index])]]
+    first_keys = () if name.startswith("EVAL") else command[1:index]
+    return [*first_keys, *counted_keys[: int(command[index])]]
