@@ -18,6 +18,14 @@ use crate::resp::{Frame, write_bulk, write_header};
 const MEMBER_LENGTH: usize = 16;
 /// A fetch reads this many members of a list.
 const RECENT_COUNT: u64 = 10;
+/// A rate limiter. Its arguments are the last score to remove, the limit, and the new score and member.
+pub const WINDOW_SCRIPT: &str = "redis.call('ZREMRANGEBYSCORE', KEYS[1], '-inf', ARGV[1])
+local count = redis.call('ZCARD', KEYS[1])
+if count >= tonumber(ARGV[2]) then return 0 end
+redis.call('ZADD', KEYS[1], ARGV[3], ARGV[4])
+redis.call('EXPIRE', KEYS[1], 604800)
+return count + 1";
+pub const WINDOW_SCRIPT_DIGEST: &str = "e50e0f8c2f79b7cf78bbd2e1eb0cb2268d65834c";
 
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -39,6 +47,9 @@ pub struct CollectionSpec {
     /// The most popular rows, which have `hot_member_count` members and divide the table's `hot_key_share`.
     pub hot_key_count: u32,
     pub hot_member_count: usize,
+    /// Each update of a sorted set is one call of [`WINDOW_SCRIPT`].
+    #[serde(default)]
+    pub uses_script: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -55,6 +66,7 @@ pub struct Window {
     kind: CollectionKind,
     length: u64,
     salt: u64,
+    pub uses_script: bool,
 }
 
 /// Each write of a collection starts a generation.
@@ -98,7 +110,8 @@ impl Window {
             true => spec.hot_member_count as u64,
             false => (((min as u64) << 32) / ((salt >> 32) + 1)).min(max as u64),
         };
-        Self { kind: spec.kind, length, salt }
+        let uses_script = spec.uses_script && spec.kind == CollectionKind::SortedSet;
+        Self { kind: spec.kind, length, salt, uses_script }
     }
 
     /// Returns a checksum and `number`, in hexadecimal.
@@ -159,6 +172,21 @@ impl Window {
             }
         }
         [WriteReply::Count(1); 2]
+    }
+
+    /// Like [`Self::encode_update`], with one call of [`WINDOW_SCRIPT`].
+    pub fn encode_script_call(self, output: &mut Vec<u8>, key: &Key, offset: u64) -> WriteReply {
+        write_header(output, b'*', 8);
+        for word in ["EVALSHA", WINDOW_SCRIPT_DIGEST, "1"] {
+            write_bulk(output, word.as_bytes());
+        }
+        key.bulk.append_to(output);
+        let member_number = offset + self.length - 1;
+        for number in [offset - 1, self.length, member_number] {
+            write_bulk(output, itoa::Buffer::new().format(number).as_bytes());
+        }
+        write_bulk(output, &self.encode_member(member_number));
+        WriteReply::Counter(self.length)
     }
 
     /// `floor` is the highest acknowledged offset.

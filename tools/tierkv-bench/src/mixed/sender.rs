@@ -247,6 +247,11 @@ impl<'a> Sender<'a> {
             let version =
                 self.dataset.get_history(id).begin_write(WriteKind::Whole, connection).next;
             let [first, last] = match kind {
+                WriteKind::Edit if window.uses_script => {
+                    let reply = window.encode_script_call(output, key, get_offset(version));
+                    let command = Command::Write { reply, has_expire: false };
+                    return pending.extend([Request { command, id, version, start_ns }]);
+                }
                 WriteKind::Edit => window.encode_update(output, key, get_offset(version)),
                 _ => window.encode_load(output, key, get_offset(version)),
             };

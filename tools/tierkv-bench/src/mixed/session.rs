@@ -7,18 +7,20 @@ use anyhow::ensure;
 
 use super::backfill::{BackfillLoad, UnthrottledBackfill};
 use super::checker::Checker;
+use super::collection::{WINDOW_SCRIPT, WINDOW_SCRIPT_DIGEST};
 use super::dataset::{Dataset, Partition, RowId};
 use super::event_loop::{EventLoop, REPORT_INTERVAL, Source};
 use super::sender::Sender;
 use super::sweep::{Sweep, SweepKind};
 use super::traffic::{OfferedLoad, Traffic};
 use super::workload::{Backfill, Workload};
-use crate::client::Credentials;
+use crate::client::{Client, Credentials};
 use crate::phase::{IntervalObserver, PhaseRecorder, PhaseReport};
 use crate::topology::Topology;
 use tierkv_testkit::process::pin_current_thread;
 
 const MAX_VERIFIED_ROW_COUNT: usize = 50_000;
+const SCRIPT_LOAD_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What it learns about rows carries over from phase to phase.
 pub struct Session {
@@ -79,7 +81,23 @@ impl Session {
     }
 
     pub fn load_rows(&self) -> anyhow::Result<PhaseReport> {
+        let mut collections = self.workload.tables.iter().filter_map(|table| table.collection);
+        if collections.any(|collection| collection.uses_script) {
+            self.load_script()?;
+        }
         self.run_sweep(SweepKind::Write, &self.dataset.iterate_rows().collect::<Vec<_>>())
+    }
+
+    fn load_script(&self) -> anyhow::Result<()> {
+        for &address in &self.topology.nodes {
+            let mut client = Client::connect(address, &self.credentials, SCRIPT_LOAD_TIMEOUT)?;
+            let reply = client.execute(&["SCRIPT", "LOAD", WINDOW_SCRIPT])?;
+            ensure!(
+                reply.as_text() == Some(WINDOW_SCRIPT_DIGEST),
+                "SCRIPT LOAD returned {reply:?}"
+            );
+        }
+        Ok(())
     }
 
     pub fn read_hot_rows(&self) -> anyhow::Result<PhaseReport> {

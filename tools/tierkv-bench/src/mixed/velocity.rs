@@ -28,6 +28,12 @@ pub enum VelocityMix {
     CountSmall,
     /// The same with 100,000 members
     CountLarge,
+    /// Only a sliding-window script, on three sorted sets of 20 members
+    ScriptSmall,
+    /// The same with 100,000 members
+    ScriptLarge,
+    /// The same on the many sliding windows of `mixed`
+    ScriptMany,
 }
 
 fn create_table(row_count: usize, collection: CollectionSpec) -> TableSpec {
@@ -44,13 +50,20 @@ fn create_merchants(member_count: usize, weight: u8) -> TableSpec {
         member_count: 1.into(),
         hot_key_count: MERCHANT_COUNT,
         hot_member_count: member_count,
+        uses_script: false,
     };
     TableSpec { weight, hot_key_share: 1.0, ..create_table(MERCHANT_COUNT as usize, collection) }
 }
 
 fn draw_table(random: &mut SmallRng, kind: CollectionKind, max: usize, weight: u8) -> TableSpec {
     let member_count = SizeRange { min: random.random_range(1..=3), max };
-    let collection = CollectionSpec { kind, member_count, hot_key_count: 0, hot_member_count: 0 };
+    let collection = CollectionSpec {
+        kind,
+        member_count,
+        hot_key_count: 0,
+        hot_member_count: 0,
+        uses_script: false,
+    };
     let table = create_table(draw_magnitude(random, 100_000, 300_000), collection);
     TableSpec { weight, skew: draw_share(random, 1.0, 0.6..1.1), ..table }
 }
@@ -73,6 +86,12 @@ fn draw_mix(seed: u32, merchant_weight: u8) -> Workload {
     workload
 }
 
+fn enable_scripts(mut workload: Workload) -> Workload {
+    let collections = workload.tables.iter_mut().filter_map(|table| table.collection.as_mut());
+    collections.for_each(|collection| collection.uses_script = true);
+    workload
+}
+
 impl VelocityMix {
     pub fn draw_workload(self, seed: u32) -> Workload {
         let (member_count, writes_per_read) = match self {
@@ -84,6 +103,12 @@ impl VelocityMix {
                     write_pipeline_length,
                     ..draw_mix(seed, 20)
                 };
+            }
+            Self::ScriptSmall => return enable_scripts(Self::AddSmall.draw_workload(seed)),
+            Self::ScriptLarge => return enable_scripts(Self::AddLarge.draw_workload(seed)),
+            Self::ScriptMany => {
+                let tables = vec![draw_mix(seed, 1).tables.remove(1)];
+                return enable_scripts(Workload { tables, ..Self::AddSmall.draw_workload(seed) });
             }
             Self::AddSmall => (SMALL_MEMBER_COUNT, ONLY_WRITES),
             Self::AddLarge => (MERCHANT_MEMBER_COUNT, ONLY_WRITES),

@@ -468,8 +468,13 @@ impl fmt::Display for Workload {
         )?;
         self.tables.iter().try_for_each(|table| {
             write!(output, "\n  {} rows, Zipf {}: ", table.row_count, table.skew)?;
-            if let Some(CollectionSpec { kind, member_count, hot_key_count, hot_member_count }) =
-                table.collection
+            if let Some(CollectionSpec {
+                kind,
+                member_count,
+                hot_key_count,
+                hot_member_count,
+                ..
+            }) = table.collection
             {
                 write!(output, "{kind:?} of {}-{} members", member_count.min, member_count.max)?;
                 return match hot_key_count {
