@@ -183,17 +183,21 @@ fn set_global_array(lua: Lua<'_>, name: &[u8], elements: Arguments<'_>) {
 
 /// The handler of an error that the script did not catch. It returns an array with the reply.
 fn describe_error(lua: Lua<'_>) -> c_int {
+    const MAX_FRAME_COUNT: usize = 16;
     const MAX_ERROR_BYTES: usize = 64 << 10;
     let is_table = lua.get_value(1) == Value::Table;
     let value = if is_table { lua.push_field(1, "err") } else { lua.get_value(1) };
     let text = match value {
         Value::String(_) | Value::Number(_) => lua.check_string(-1),
-        _ if is_table => b"unknown error",
+        _ if is_table => b"ERR unknown error",
         Value::Boolean(true) => b"true",
         Value::Boolean(false) => b"false",
         _ => lua.get_type_name(1).as_bytes(),
     };
-    let frame = lua.find_frame(1).filter(|(_, line)| *line >= 0).or_else(|| lua.find_frame(2));
+    let frame = (1..)
+        .map_while(|level| lua.find_frame(level))
+        .take(MAX_FRAME_COUNT)
+        .find(|(_, line)| *line >= 0);
     let (source, line) = frame.unwrap_or((CHUNK_NAME, -1));
     if text.len() + source.len() > MAX_ERROR_BYTES {
         lua.context.abort_script(Abort::Reply);

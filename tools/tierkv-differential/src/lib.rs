@@ -26,7 +26,7 @@ use std::io;
 
 pub use connection::Connection;
 pub use generator::{Comparison, Generator, Request, Workload};
-pub use scripts::{ScriptedTarget, compare_scripts};
+pub use scripts::{ScriptedTarget, compare_scripts, list_script_requests};
 pub use tierkv_testkit::exact_reply::ExactReply as Reply;
 pub use valkey::ValkeyServer;
 

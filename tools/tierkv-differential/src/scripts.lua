@@ -61,6 +61,7 @@ return {cmsgpack.unpack_limit('\1\2\3', 2, 1)}
 return {cmsgpack.unpack_one('\1', 2)}
 return {struct.unpack('bc0s', struct.pack('bc0s', 2, 'ab', 'cd'))}
 return struct.pack('c3', 'ab')
+return struct.pack('z', 1)
 return struct.pack('bb', 1)
 return bit.band('a')
 return {bit.tohex(255, -4), bit.tohex(-1), bit.tohex(1, 0), bit.tohex(65535, -2147483648)}

@@ -32,7 +32,8 @@ const JSON: &[u8] =
 const MESSAGE_PACK: &[u8] =
     b"\0 \0 \x01 \x02 \x7f \xff \x80 \x81\x01 \x90 \x92 \xa1 \xc0 \xc1 \xc2 \xc3 \xca \xcb \xcc \xcd \
     \xce \xcf \xd0 \xd1 \xd2 \xd3 \xd9 \xda\0 \xdc\0 \xde\0\x01\x05 \x3f\x01\x02\x03";
-const STRUCT: &[u8] = b"b B h H l L T i I i3 I7 i9 f d x c c2 s < > ! !2 !3 _ z";
+/// It omits signed integers of over 8 bytes, for which Valkey shifts out of range.
+const STRUCT: &[u8] = b"b B h H l L T i I i3 I7 I9 f d x c c2 s < > ! !2 !3 _";
 const NUMBER: &[u8] = b"0 1 5 31 32 33 -1 -129 255 2.5 3.5 65536 2147483648 4294967297 -1e12";
 
 /// The fragments of an argument, and their maximum number.
@@ -71,13 +72,8 @@ fn draw_argument(random: &mut StdRng, (fragments, max_count): ArgumentShape) -> 
     bytes.map(|byte| if *byte == b'_' { b' ' } else { *byte }).collect()
 }
 
-/// Runs the fixed scripts, and `call_count` calls of each library script. The error lists the first differences.
-pub fn compare_scripts(
-    expected: &mut dyn Target,
-    actual: &mut dyn Target,
-    seed: u64,
-    call_count: usize,
-) -> io::Result<()> {
+/// Returns the fixed scripts, and `call_count` calls of each library script.
+pub fn list_script_requests(seed: u64, call_count: usize) -> Vec<Request> {
     let (mut requests, mut random) = (Vec::new(), StdRng::seed_from_u64(seed));
     for script in include_str!("scripts.lua").lines().chain(SHEBANG_SCRIPTS) {
         requests.push(create_request(["EVAL", script, "2", KEYS[0], KEYS[1], "a", "1"]));
@@ -90,8 +86,18 @@ pub fn compare_scripts(
         request.arguments.extend(shapes.iter().map(|shape| draw_argument(&mut random, *shape)));
         requests.push(request);
     }
+    requests
+}
+
+/// Runs [`list_script_requests`] on both targets. The error lists the first differences.
+pub fn compare_scripts(
+    expected: &mut dyn Target,
+    actual: &mut dyn Target,
+    seed: u64,
+    call_count: usize,
+) -> io::Result<()> {
     let mut differences = Vec::new();
-    for pipeline in requests.chunks(100) {
+    for pipeline in list_script_requests(seed, call_count).chunks(100) {
         let expected_replies = expected.execute_pipeline(pipeline)?;
         let replies = expected_replies.into_iter().zip(actual.execute_pipeline(pipeline)?);
         for (request, (expected, actual)) in pipeline.iter().zip(replies) {

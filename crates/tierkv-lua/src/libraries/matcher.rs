@@ -246,9 +246,10 @@ impl<'a> Matcher<'a> {
     }
 
     fn match_capture(&self, offset: usize, index: usize) -> Option<usize> {
-        let Some(&Capture::Closed { start, end }) = self.captures[..self.capture_count].get(index)
-        else {
-            self.lua.raise_error("invalid capture index")
+        let (start, end) = match self.captures[..self.capture_count].get(index) {
+            Some(&Capture::Closed { start, end }) => (start, end),
+            Some(Capture::Offset(_)) => return None,
+            _ => self.lua.raise_error("invalid capture index"),
         };
         self.lua.charge_steps(1 + (end - start) / BYTES_PER_STEP);
         self.subject[offset..].starts_with(&self.subject[start..end]).then(|| offset + end - start)

@@ -163,7 +163,8 @@ fn push_value(lua: Lua<'_>, input: &mut &[u8], depth: usize) {
     let [marker] = take_array(lua, input);
     let mut take_integer = |first_marker: u8, min_width: usize| {
         let bytes = take_bytes(lua, input, min_width << (marker - first_marker));
-        decode_integer(bytes.iter(), first_marker == SIGNED_8)
+        // As in Valkey, an unsigned integer from 2^63 on wraps around.
+        decode_integer(bytes.iter(), first_marker == SIGNED_8 || bytes.len() == 8)
     };
     let (kind, length) = match marker {
         ..SHORT_MAP | 0xe0.. => return lua.push_number((marker as i8).into()),
