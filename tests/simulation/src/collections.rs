@@ -7,7 +7,8 @@ use tierkv_format::get_slot;
 use tierkv_format::key::get_slot_positions;
 use tierkv_history::Options;
 use tierkv_history::collection::{
-    CollectionClient, CollectionEvent, CollectionKeys, FlatReply, check_collection_history,
+    CollectionClient, CollectionEvent, CollectionKeys, FlatReply, Kind, SCRIPT_TEXT,
+    check_collection_history,
 };
 use tierkv_runtime::instrument::record_probe;
 use tokio::time::sleep;
@@ -88,6 +89,14 @@ async fn run_client(
     model.events
 }
 
+/// Returns the digest if `SCRIPT LOAD` succeeds.
+async fn load_script(world: &Arc<World>, tag: u64) -> Option<String> {
+    match Client::new(world).send_command(tag, &format!("SCRIPT LOAD {SCRIPT_TEXT}")).await? {
+        Reply::Text(digest) => Some(digest),
+        _ => None,
+    }
+}
+
 impl CollectionHistory {
     async fn record(world: &Arc<World>) -> Self {
         let mut random = world.create_random();
@@ -96,8 +105,14 @@ impl CollectionHistory {
         let origin_ms =
             world.env.get_unix_ms() - world.scheduler.get_elapsed_time().as_millis() as u64;
         let has_erase_block = world.parameters.has_erase_blocks();
-        let keys =
+        let mut keys =
             CollectionKeys::draw(prefix, has_erase_block, origin_ms, |end| random.draw(0..end));
+        if world.parameters.has_scripts {
+            (keys.has_scripts, keys.script_digest) = (true, load_script(world, tag).await);
+            if random.draw(0..6) == 0 {
+                keys.select_hyperloglogs();
+            }
+        }
         let clients =
             CollectionClient::create_clients(&keys).map(|client| run_client(world, tag, client));
         let events = join_all(clients).await.concat();
@@ -109,7 +124,10 @@ impl CollectionHistory {
         let reader = CollectionClient::create_final_reader(&self.keys);
         let reads = run_client(world, self.tag, reader).await;
         if !reads.is_empty() {
-            record_probe("simulation.collections_checked");
+            record_probe(match self.keys.kind {
+                Kind::HyperLogLog => "simulation.hyperloglog_checked",
+                _ => "simulation.collections_checked",
+            });
         }
         self.events.extend(reads);
         let clock_tolerance_us = world.parameters.get_clock_tolerance_us();

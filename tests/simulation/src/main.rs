@@ -44,6 +44,9 @@ struct Arguments {
     /// Adds clients of sorted sets, sets, lists and wide hashes.
     #[arg(long)]
     collections: bool,
+    /// The same, with Lua scripts and HyperLogLogs.
+    #[arg(long)]
+    scripts: bool,
     /// Runs each seed twice, and fails if the runs differ.
     #[arg(long)]
     replay: bool,
@@ -94,6 +97,9 @@ fn main() -> ExitCode {
         parameters.has_ingests |= arguments.ingests;
         if arguments.erase_blocks {
             parameters = parameters.with_erase_blocks(seed);
+        }
+        if arguments.scripts {
+            parameters = parameters.with_scripts();
         }
         if arguments.collections {
             parameters = parameters.with_collections();

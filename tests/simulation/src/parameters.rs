@@ -68,6 +68,7 @@ pub struct Parameters {
     pub has_markers: bool,
     pub has_ingests: bool,
     pub has_collections: bool,
+    pub has_scripts: bool,
 
     pub fault_kinds: Vec<FaultKind>,
     pub fault_duration: Duration,
@@ -124,6 +125,7 @@ impl Parameters {
             has_markers: false,
             has_ingests: false,
             has_collections: false,
+            has_scripts: false,
             fault_kinds: Vec::new(),
             fault_duration: Duration::ZERO,
             mean_fault_interval: Duration::from_secs(1),
@@ -224,6 +226,11 @@ impl Parameters {
     pub fn with_collections(mut self) -> Self {
         self.node.server.allow_flush = false;
         Self { has_collections: true, ..self }
+    }
+
+    /// Like [`Self::with_collections`], and those clients also use Lua scripts and HyperLogLogs.
+    pub fn with_scripts(self) -> Self {
+        Self { has_scripts: true, ..self.with_collections() }
     }
 
     pub fn has_erase_blocks(&self) -> bool {

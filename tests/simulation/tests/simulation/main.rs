@@ -22,6 +22,7 @@ mod proxy;
 mod public_bugs;
 mod request_path;
 mod row_index;
+mod scripts;
 mod seeds;
 mod stage;
 mod streams;

@@ -1,6 +1,10 @@
 //! The clients of a history of collections. The caller sends their pipelines, and reports the replies.
 
-use super::{Action, CollectionEvent, CollectionKeys, Command, ERASED, KEY_COUNT, Kind, Request};
+use super::script::REPEATED_FAILURE;
+use super::{
+    Action, CollectionEvent, CollectionKeys, Command, ERASED, KEY_COUNT, Kind, OTHER_TEXT, Request,
+    ScriptPart,
+};
 use crate::expiring_row::{RowEvent, RowOutcome};
 use crate::row_search::ModelOperation;
 
@@ -92,7 +96,7 @@ impl<'a> CollectionClient<'a> {
     /// All requests share a key, so the pipeline orders them.
     fn draw_requests(&mut self, now_us: u64, draw: &mut impl FnMut(u64) -> u64) -> Vec<Request> {
         let (keys, key) = (self.keys, draw(KEY_COUNT as u64) as usize);
-        let commands = match self.role {
+        let commands: Vec<_> = match self.role {
             Role::FinalReader => [0, 1].map(|key| Command { key, action: Action::ReadAll }).into(),
             Role::Reader => [key, 1 - key][..1 + usize::from(draw(4) == 0)]
                 .iter()
@@ -113,7 +117,9 @@ impl<'a> CollectionClient<'a> {
                 };
             }
         };
-        vec![Request { kind: keys.kind, id: None, commands }]
+        let script = ScriptPart::draw_for_commands(keys, &commands, draw);
+        let script = script.filter(|script| self.role == Role::Reader && !script.fails);
+        vec![Request { kind: keys.kind, id: None, commands, script }]
     }
 
     fn draw_write(
@@ -164,7 +170,8 @@ impl<'a> CollectionClient<'a> {
         let is_first_writer = self.index == 0;
         let has_id = (is_first_writer || draw(3) == 0) && commands[0].action != Action::Unblock;
         let id = has_id.then_some(2 * self.request_count + u64::from(is_first_writer));
-        Request { kind: self.keys.kind, id, commands }
+        let script = ScriptPart::draw_for_commands(self.keys, &commands, draw);
+        Request { kind: self.keys.kind, id, commands, script }
     }
 
     /// Records that no connection could be opened, so that nothing was sent.
@@ -186,7 +193,9 @@ impl<'a> CollectionClient<'a> {
         let mut unexpected_errors = Vec::from_iter(
             errors
                 .filter(|message| {
-                    message.starts_with("ERR ") && !message.starts_with(BLOCKED_AFTER_DELETE)
+                    message.starts_with("ERR ")
+                        && !message.starts_with(BLOCKED_AFTER_DELETE)
+                        && !message.starts_with(REPEATED_FAILURE)
                 })
                 .cloned(),
         );
@@ -233,7 +242,13 @@ impl<'a> CollectionClient<'a> {
 }
 
 fn interpret_error(request: &Request, message: &str) -> Option<RowOutcome> {
+    let script = request.script.as_ref();
+    if message.starts_with("PLANNED") || message.starts_with(REPEATED_FAILURE) {
+        return script?.fails.then(|| RowOutcome::Completed(vec![OTHER_TEXT]));
+    }
     match message.split(' ').next()? {
+        // The store can hide or damage the script in every download.
+        "NOSCRIPT" => script?.uses_digest.then_some(RowOutcome::Refused),
         "MOVED" | "TRYAGAIN" | "OOM" | "UNAVAILABLE" | "CORRUPT" => Some(RowOutcome::Refused),
         "EXECABORT" if request.commands.len() > 1 => Some(RowOutcome::Refused),
         "NOPERM" if request.commands[0].action == Action::Unblock => Some(RowOutcome::Refused),

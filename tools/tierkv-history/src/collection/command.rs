@@ -1,6 +1,6 @@
 //! The requests of a history of collections, their random choice, and their text.
 
-use super::{CollectionKeys, Kind};
+use super::{CollectionKeys, Kind, ScriptPart};
 use crate::row_search::ModelOperation;
 
 /// Low enough that members often have equal scores.
@@ -82,6 +82,7 @@ pub struct Request {
     pub id: Option<u64>,
     /// Several commands form a transaction. A pop from a set must be alone.
     pub commands: Vec<Command>,
+    pub script: Option<ScriptPart>,
 }
 
 pub(super) fn compute_value(member: i64, salt: i64) -> i64 {
@@ -89,6 +90,11 @@ pub(super) fn compute_value(member: i64, salt: i64) -> i64 {
 }
 
 impl Action {
+    pub(super) fn is_read(self) -> bool {
+        use Action::*;
+        matches!(self, ReadAll | CountMembers | FindMember { .. } | CountScores { .. })
+    }
+
     pub(super) fn draw_read(keys: &CollectionKeys, draw: &mut impl FnMut(u64) -> u64) -> Self {
         match draw(6) {
             0 => Self::CountMembers,
@@ -117,7 +123,7 @@ impl Action {
             (3, _) => Self::SetExpiry { expiry_ms: None },
             (4, SortedSet | Set) => Self::Store,
             (27, _) => Self::Copy,
-            (_, Bitmap) => Self::Insert { first: member, count, salt: 0 },
+            (_, Bitmap | HyperLogLog) => Self::Insert { first: member, count, salt: 0 },
             (5..11, List) => Self::Remove { first: member, count: 1 },
             (5..11, _) => Self::Remove { first: member, count },
             (11..16, SortedSet | Hash) => Self::Increment { member },
@@ -139,7 +145,7 @@ impl Action {
 }
 
 impl Command {
-    fn format_text(self, keys: &CollectionKeys) -> String {
+    pub(super) fn format_text(self, keys: &CollectionKeys) -> String {
         use Action::*;
         use Kind::*;
         let (key, other_key) = (keys.format_key(self.key), keys.format_key(1 - self.key));
@@ -150,6 +156,10 @@ impl Command {
         let get_offset = |member: i64| member * keys.member_bytes as i64 * 8 + 7;
         let select_name = |names: [&'static str; 4]| names[keys.kind as usize];
         match (self.action, keys.kind) {
+            (ReadAll | CountMembers | FindMember { .. }, HyperLogLog) => format!("PFCOUNT {key}"),
+            (Insert { first, count, .. }, HyperLogLog) => {
+                format!("PFADD {key} {}", join_members(first, count, &text))
+            }
             (ReadAll, Bitmap) => format!("GET {key}"),
             (CountMembers, Bitmap) => format!("BITCOUNT {key}"),
             (FindMember { member }, Bitmap) => format!("GETBIT {key} {}", get_offset(member)),
@@ -185,7 +195,7 @@ impl Command {
                 let members = join_members(first, count, &|member| match kind {
                     SortedSet => format!("{} {}", compute_value(member, salt), text(member)),
                     Hash => format!("{} {}", text(member), compute_value(member, salt)),
-                    Set | List | Bitmap => text(member),
+                    Set | List | Bitmap | HyperLogLog => text(member),
                 });
                 format!("{} {key} {members}", select_name(["ZADD", "SADD", push, "HSET"]))
             }
@@ -223,9 +233,13 @@ impl Request {
     pub(super) fn format_commands(&self, keys: &CollectionKeys) -> Vec<String> {
         let routing_key = keys.format_key(self.commands[0].key);
         let once = self.id.map(|id| format!("ONCE {routing_key} {}.id{id}", keys.prefix));
-        let parts =
-            once.into_iter().chain(self.commands.iter().map(|command| command.format_text(keys)));
-        match self.commands.len() {
+        let mut texts =
+            Vec::from_iter(self.commands.iter().map(|command| command.format_text(keys)));
+        if let Some(script) = &self.script {
+            texts.splice(script.indexes.clone(), [script.format_call(keys, &self.commands)]);
+        }
+        let (command_count, parts) = (texts.len(), once.into_iter().chain(texts));
+        match command_count {
             1 => vec![Vec::from_iter(parts).join(" ")],
             _ => ["MULTI".into()].into_iter().chain(parts).chain(["EXEC".into()]).collect(),
         }
@@ -234,13 +248,7 @@ impl Request {
 
 impl ModelOperation for Request {
     fn is_read(&self) -> bool {
-        use Action::*;
-        self.commands.iter().all(|command| {
-            matches!(
-                command.action,
-                ReadAll | CountMembers | FindMember { .. } | CountScores { .. }
-            )
-        })
+        self.commands.iter().all(|command| command.action.is_read())
     }
 
     fn list_expiry_times(&self) -> impl Iterator<Item = u64> {

@@ -1,14 +1,16 @@
-//! Short histories of two sorted sets, sets, lists, wide hashes or bitmaps in one slot.
+//! Short histories of two sorted sets, sets, lists, wide hashes, bitmaps or HyperLogLogs in one slot.
 //!
-//! Clients pipeline commands and transactions, with and without request IDs. The history must have one order of all
+//! Clients pipeline commands, transactions and scripts, with and without request IDs. The history must have one order of all
 //! requests and expiries. The model shares no code with the server.
 
 mod client;
 mod command;
 mod model;
+mod script;
 
 pub use client::{CollectionClient, FlatReply};
 pub use command::{Action, Command, Request};
+pub use script::{SCRIPT_TEXT, ScriptPart};
 
 use crate::expiring_row::{RowEvent, RowOutcome};
 use crate::row_search::find_order;
@@ -35,6 +37,8 @@ pub enum Kind {
     Hash,
     /// A string in which each member is one bit, `member_bytes` after the previous one.
     Bitmap,
+    /// Its members are so few that each has its own register, so its count is exact.
+    HyperLogLog,
 }
 
 /// The keys of one history.
@@ -49,6 +53,9 @@ pub struct CollectionKeys {
     pub has_erase_block: bool,
     /// The Unix time at which the history's clock is zero.
     pub origin_ms: u64,
+    pub has_scripts: bool,
+    /// The reply to `SCRIPT LOAD` of [`SCRIPT_TEXT`].
+    pub script_digest: Option<String>,
 }
 
 impl CollectionKeys {
@@ -64,7 +71,21 @@ impl CollectionKeys {
                 [draw(6) as usize];
         let sizes = if kind == Kind::Hash { &SIZES[3..] } else { &SIZES };
         let (member_count, member_bytes) = sizes[draw(sizes.len() as u64) as usize];
-        Self { prefix, kind, member_count, member_bytes, has_erase_block, origin_ms }
+        Self {
+            prefix,
+            kind,
+            member_count,
+            member_bytes,
+            has_erase_block,
+            origin_ms,
+            has_scripts: false,
+            script_digest: None,
+        }
+    }
+
+    /// Makes the keys HyperLogLogs.
+    pub fn select_hyperloglogs(&mut self) {
+        (self.kind, (self.member_count, self.member_bytes)) = (Kind::HyperLogLog, SIZES[1]);
     }
 
     fn format_key(&self, key: usize) -> String {

@@ -25,7 +25,7 @@ fn list_numbers(kind: Kind, entries: &[Entry]) -> Vec<i64> {
         Kind::SortedSet | Kind::Hash => {
             entries.iter().flat_map(|&[value, member]| [member, value]).collect()
         }
-        Kind::Set | Kind::List | Kind::Bitmap => {
+        Kind::Set | Kind::List | Kind::Bitmap | Kind::HyperLogLog => {
             entries.iter().map(|&[_, member]| member).collect()
         }
     }
@@ -58,7 +58,7 @@ impl Collection {
         let entries = Rc::make_mut(&mut self.entries);
         entries.extend(added);
         match kind {
-            Kind::SortedSet | Kind::Set | Kind::Bitmap => entries.sort(),
+            Kind::SortedSet | Kind::Set | Kind::Bitmap | Kind::HyperLogLog => entries.sort(),
             Kind::Hash => entries.sort_by_key(|entry| entry[1]),
             Kind::List => {}
         }
@@ -67,7 +67,7 @@ impl Collection {
     fn insert_members(&mut self, kind: Kind, first: i64, count: i64, salt: i64) -> i64 {
         let added = (first..first + count).map(|member| match kind {
             Kind::SortedSet | Kind::Hash => [compute_value(member, salt), member],
-            Kind::Set | Kind::List | Kind::Bitmap => [0, member],
+            Kind::Set | Kind::List | Kind::Bitmap | Kind::HyperLogLog => [0, member],
         });
         if kind != Kind::List {
             let replaced_count = self.remove_members(first, count);
@@ -95,11 +95,17 @@ impl State {
             self.0.get_disjoint_mut([command.key, 1 - command.key]).expect("the key is 0 or 1");
         let length = this.entries.len();
         let number = match command.action {
+            action if kind == Kind::HyperLogLog && action.is_read() => length as i64,
+            Action::Insert { first, count, salt } if kind == Kind::HyperLogLog => {
+                this.insert_members(kind, first, count, salt).min(1)
+            }
             Action::ReadAll if kind == Kind::Bitmap && length == 0 => 0,
             Action::ReadAll => return Some(list_numbers(kind, &this.entries)),
             Action::CountMembers => length as i64,
             Action::FindMember { member } => match kind {
-                Kind::Set | Kind::Bitmap => this.find_index(member).is_some().into(),
+                Kind::Set | Kind::Bitmap | Kind::HyperLogLog => {
+                    this.find_index(member).is_some().into()
+                }
                 Kind::List => this.find_index(member).unwrap_or(0) as i64,
                 Kind::SortedSet | Kind::Hash => this.get_value(member),
             },
@@ -195,7 +201,13 @@ impl State {
         pop_index: usize,
     ) -> Option<Self> {
         let (mut state, mut rest, mut is_match) = (self.clone(), reply.unwrap_or_default(), true);
-        for &command in &request.commands {
+        let failed_script = request.script.as_ref().filter(|script| script.fails);
+        let undone_indexes = failed_script.map_or(0..0, |script| script.indexes.clone());
+        let mut savepoint = None;
+        for (index, &command) in request.commands.iter().enumerate() {
+            if undone_indexes.contains(&index) {
+                savepoint.get_or_insert_with(|| state.clone());
+            }
             let expected = state.apply_command(request.kind, command, clock_ms, pop_index);
             if state
                 .0
@@ -205,6 +217,13 @@ impl State {
                 return reply.is_none_or(|reply| reply == [ERASED]).then(|| self.clone());
             }
             state = state.apply_expiry(clock_ms);
+            if let Some(savepoint) = savepoint.take_if(|_| index + 1 == undone_indexes.end) {
+                state = savepoint;
+                is_match &= rest.split_off_first() == Some(&OTHER_TEXT);
+            }
+            if undone_indexes.contains(&index) {
+                continue;
+            }
             let length = expected.as_ref().map_or(1, Vec::len);
             let mut actual = rest.split_off(..length).unwrap_or_default().to_vec();
             match (command.action, request.kind) {
