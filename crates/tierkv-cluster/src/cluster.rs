@@ -17,6 +17,7 @@ use crate::config::ClusterConfig;
 use crate::confirmation::{Worker, refresh_witnesses};
 use crate::controller::Controller;
 use crate::error::ClusterError;
+use crate::feed::{follow_owners, serve_feeds};
 use crate::health::{challenge_peers_while_isolated, check_clock, watch_clock, watch_store_access};
 use crate::local_node::LocalNode;
 use crate::lost_watches::LostWatches;
@@ -37,8 +38,9 @@ use crate::service::PeerService;
 use crate::statistics::ClusterStatistics;
 use crate::status;
 use crate::status::{ClusterStatus, Topology};
-use crate::transport::Network;
+use crate::transport::{Network, PeerStream};
 
+const FEED_BACKLOG_COUNT: usize = 256;
 const DEREGISTRATION_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What the cluster layer uses. The engine supplies the environment, the store and the cluster record.
@@ -52,6 +54,7 @@ struct RunningCluster {
     parts: Arc<Parts>,
     directory: Arc<CacheDirectory>,
     fatal_error: watch::Sender<Option<ClusterError>>,
+    feed_streams: mpsc::Sender<(u8, PeerStream)>,
     tasks: Vec<Task<()>>,
 }
 
@@ -73,6 +76,7 @@ impl Drop for RunningCluster {
     fn drop(&mut self) {
         // A later process that gets the directory's lock takes that as proof that this one stopped.
         self.parts.ownership.close_namespaces();
+        self.parts.node.engine.retain_replicas(|_| false);
     }
 }
 
@@ -127,7 +131,9 @@ impl Cluster {
 
         let (gossip_sender, gossip_receiver) = mpsc::channel(GOSSIP_QUEUE_CAPACITY);
         let service = PeerService::run(parts.clone(), gossip_sender).boxed();
+        let (feed_streams, feed_receiver) = mpsc::channel(FEED_BACKLOG_COUNT);
         let mut running = RunningCluster {
+            feed_streams,
             parts: parts.clone(),
             directory: directory.clone(),
             fatal_error: watch::Sender::new(None),
@@ -175,7 +181,9 @@ impl Cluster {
         }
         running.spawn_task(save_sequences_periodically(ownership.clone(), directory));
         running.spawn_task(purge_periodically(ownership.clone(), unpurged));
+        running.spawn_task(serve_feeds(ownership.clone(), feed_receiver));
         if let Some(interval) = node.config.standby_interval.clone() {
+            running.spawn_task(follow_owners(ownership.clone()));
             running.spawn_task(warm_standbys(ownership.clone(), interval));
         }
         Ok(Self(Arc::new(running)))
@@ -212,6 +220,12 @@ impl Cluster {
 
     pub fn get_link_support(&self) -> LinkSupport<'_> {
         LinkSupport(&self.0.parts.membership)
+    }
+
+    /// Serves an accepted `stream` whose `first_byte` satisfies `is_feed_stream`.
+    pub fn accept_feed(&self, first_byte: u8, stream: PeerStream) {
+        // After a refusal, the standby connects again.
+        let _ = self.0.feed_streams.try_send((first_byte, stream));
     }
 
     pub fn get_lost_watches(&self) -> &LostWatches {

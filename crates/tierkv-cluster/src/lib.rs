@@ -8,6 +8,7 @@
 //! | `clients` | Redirects, `SCAN` and `FLUSHALL` for clients with stale slot maps |
 //! | `health` | Detects failed, isolated and slow nodes |
 //! | `confirmation` | Routes requests, and confirms reads with the witnesses |
+//! | `feed` | Connects standbys to the owners of their namespaces |
 //! | `ownership` | Takes namespaces over, hands them over, and votes as a witness |
 //! | `placement` | Chooses each namespace's node, and each node's witnesses |
 //! | `lost_watches` | Tells all nodes of watches that ended with their connections |
@@ -29,6 +30,7 @@ mod config;
 mod confirmation;
 mod controller;
 mod error;
+mod feed;
 mod hash;
 mod health;
 mod local_node;
@@ -50,6 +52,7 @@ pub use confirmation::{
     WitnessList, Worker,
 };
 pub use error::{ClusterError, ConfirmError};
+pub use feed::is_feed_stream;
 pub use lost_watches::LostWatches;
 pub use membership::{
     ExitPolicy, Incarnation, LinkIdentity, LinkPeer, LinkSupport, NodeState, UpgradeError,

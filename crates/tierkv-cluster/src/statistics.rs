@@ -69,5 +69,7 @@ define_statistics! {
         witness_changes_total,
         /// Manifests that were refused because a later one had been published.
         rollbacks_refused_total,
+/// Bytes sent on feed connections, mostly batches for standbys.
+feed_sent_bytes_total,
     }
 }

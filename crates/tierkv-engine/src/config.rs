@@ -34,6 +34,8 @@ pub struct EngineConfig {
     pub write_queue_bytes: usize,
     /// The memory of published writes that are not in a sorted run, over all namespaces.
     pub memtable_memory_bytes: usize,
+    /// The memory of the feeds, and of the rows that the trees of this node's replicas lack.
+    pub replica_memory_bytes: usize,
     /// The memory of the large rows that reads have loaded and not yet rendered.
     pub read_memory_bytes: usize,
     /// The memory of the keys that are blocked after ERASE, over all namespaces.
@@ -75,6 +77,7 @@ impl Default for EngineConfig {
             min_stream_namespace_count: 2,
             write_queue_bytes: 1_000_000_000,
             memtable_memory_bytes: 768 << 20,
+            replica_memory_bytes: 512 << 20,
             read_memory_bytes: 256 << 20,
             block_filter_bytes: 256 << 20,
             memtable_bytes: 64 << 20,

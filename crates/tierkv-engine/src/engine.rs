@@ -25,6 +25,7 @@ use crate::maintenance::flush_limit::FlushLimit;
 use crate::maintenance::scrub_limit::ScrubLimit;
 use crate::manifest::Head;
 use crate::namespace::Namespace;
+use crate::replica::ReplicaRegistry;
 use crate::settings::{ClusterSettings, CurrentRevision};
 use crate::statistics::{Counters, EngineStatistics};
 use crate::stream::StreamRegistry;
@@ -64,6 +65,7 @@ pub struct Engine {
     /// The bytes of the namespaces' own large logs that are encoded and not yet uploaded.
     pub(crate) encoded_log_permits: Arc<Semaphore>,
     pub(crate) streams: StreamRegistry,
+    pub(crate) replicas: Arc<ReplicaRegistry>,
     /// Periodic orphan scans run one at a time.
     pub(crate) orphan_scan_permit: Semaphore,
     /// The namespaces that are not fenced.
@@ -102,6 +104,7 @@ impl Engine {
             replay_permits: Semaphore::new(config.compaction_concurrency.max(1)),
             revision: CurrentRevision::new(&cluster_record, config.default_settings),
             flush_limit: FlushLimit::new(config.memtable_memory_bytes),
+            replicas: ReplicaRegistry::new(config.replica_memory_bytes),
             recent_batches: RecentBatches::new(config.memtable_memory_bytes),
             config,
             pending_uploads: PendingUploads::default(),

@@ -112,6 +112,7 @@ impl Engine {
     /// Removes from RAM and SSD all data of a namespace that its head no longer names. It sends no
     /// request if this node never held the namespace. An owner purges its own caches.
     pub async fn purge_caches(&self, namespace: NamespaceId) -> Result<(), EngineError> {
+        self.purge_replica(namespace).await?;
         if self.get_namespace(namespace).is_some()
             || self.tree_context.disk_cache.has_namespace(namespace).await
         {

@@ -36,6 +36,7 @@ mod publication;
 mod published;
 mod read;
 mod recovery;
+mod replica;
 mod rows;
 mod scan;
 mod settings;
@@ -77,6 +78,9 @@ pub use manifest::{
 pub use namespace::Namespace;
 pub use read::Read;
 pub use recovery::{EpochAllocator, rebuild_provisional_runs};
+pub use replica::{
+    FeedEndpoint, FeedMessage, FeedPublisher, FeedQueue, FeedSubscriber, Replica, TreeVersion,
+};
 pub use scan::{ScanResult, StoredSnapshot};
 pub use settings::ClusterSettings;
 pub use snapshot::{LoadedRead, Snapshot};

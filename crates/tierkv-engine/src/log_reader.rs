@@ -19,6 +19,7 @@ use crate::engine::Engine;
 use crate::error::EngineError;
 use crate::log::LogSegment;
 use crate::manifest::{Head, read_pair_head};
+use crate::replica::{Replica, ReplicaRegistry};
 use crate::shared_reads::SharedReads;
 use crate::stream::{AnnouncedTakeovers, ExtractedSegments, FollowingStreamLogs};
 
@@ -29,6 +30,8 @@ const MAX_SMALL_LOG_BYTES: u64 = 32 << 10;
 const REQUEST_COST_BYTES: u64 = 128 << 10;
 /// A stream log with more segments belongs to a small cluster, where a successor takes many of them.
 const MAX_SPARSE_SEGMENT_COUNT: u32 = 32;
+/// A namespace that needs more directories than this reads all, and shares them with the others.
+const MAX_UNSHARED_LOG_COUNT: u32 = 16;
 /// A reader forgets its downloads once they exceed this.
 const MAX_CACHED_BYTES: u64 = 1 << 30;
 /// The stream logs that are being downloaded for an extraction. Later ones reuse their memory.
@@ -77,6 +80,8 @@ pub struct LogReader {
     footers: SharedReads<SegmentId, Option<Arc<StreamLogFooter>>>,
     takeovers: Arc<AnnouncedTakeovers>,
     extraction_permits: Semaphore,
+    /// Their received batches replace downloads.
+    replicas: Option<Arc<ReplicaRegistry>>,
     extracted_segments: ExtractedSegments,
     /// Those of intact logs lack their earlier directories.
     extracted_footers: SharedReads<SegmentId, Option<Arc<StreamLogFooter>>>,
@@ -98,6 +103,7 @@ impl LogReader {
             whole_logs: SharedReads::default(),
             footers: SharedReads::default(),
             takeovers: Arc::default(),
+            replicas: None,
             extraction_permits: Semaphore::new(MAX_EXTRACTION_BYTES as usize),
             extracted_segments: ExtractedSegments::default(),
             extracted_footers: SharedReads::default(),
@@ -114,8 +120,17 @@ impl LogReader {
     }
 
     /// Returns a reader that keeps, of a stream's logs, only the batches of `takeovers`.
-    pub(crate) fn for_takeovers(store: &Store, takeovers: Arc<AnnouncedTakeovers>) -> Self {
-        Self { takeovers, ..Self::for_many_namespaces(store, Priority::Commit) }
+    pub(crate) fn for_takeovers(
+        store: &Store,
+        takeovers: Arc<AnnouncedTakeovers>,
+        replicas: Arc<ReplicaRegistry>,
+    ) -> Self {
+        let replicas = Some(replicas);
+        Self { takeovers, replicas, ..Self::for_many_namespaces(store, Priority::Commit) }
+    }
+
+    pub(crate) fn get_replica(&self, namespace: NamespaceId) -> Option<Arc<Replica>> {
+        self.replicas.as_ref()?.get_replica(namespace)
     }
 
     pub(crate) fn get_store(&self) -> &Store {
@@ -165,8 +180,9 @@ impl LogReader {
         stream: &StreamManifest,
         first_log: u32,
     ) -> Result<Arc<Directories>, EngineError> {
-        let is_shared =
-            self.has_many_namespaces && stream.entries.len() > MAX_SPARSE_SEGMENT_COUNT as usize;
+        let is_shared = self.has_many_namespaces
+            && stream.entries.len() > MAX_SPARSE_SEGMENT_COUNT as usize
+            && stream.get_next_log().saturating_sub(first_log) > MAX_UNSHARED_LOG_COUNT;
         let first_log = if is_shared { 0 } else { first_log };
         let read = || async move {
             let logs = Vec::from_iter(
@@ -338,7 +354,9 @@ impl LogReader {
                 self.extracted_segments.take_segment(namespace, id, location.offset)
             })
             .filter(|bytes| bytes.len() as u64 == info.length);
-        let bytes = match (log.embedded_copy.clone().or(extracted), log.location) {
+        let find_received = || self.get_replica(namespace)?.logs.lock().find_segment(log);
+        let copy = log.embedded_copy.clone().or(extracted).or_else(find_received);
+        let bytes = match (copy, log.location) {
             (Some(bytes), _) => bytes,
             (None, Some(StreamLocation { log, offset })) if self.is_read_whole(log) => {
                 let bytes = Box::pin(self.read_whole_log(id, log)).await?.bytes;

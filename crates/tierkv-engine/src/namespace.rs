@@ -26,6 +26,7 @@ use crate::ledger::{BlockFilter, Ledger};
 use crate::maintenance::Collector;
 use crate::manifest::Head;
 use crate::published::{Published, PublishedState};
+use crate::replica::FeedSource;
 use crate::rows::RowState;
 use crate::swap_requests::SwapRequests;
 use crate::write::{Progress, WriteContext, Writer};
@@ -51,6 +52,7 @@ pub struct Namespace {
     pub(crate) ingests: Ingests,
     pub(crate) swap_requests: SwapRequests,
     pub(crate) commit_state: CommitState,
+    pub(crate) feed: FeedSource,
     pub(crate) commit_wakeup: Arc<Notify>,
     fenced: CancellationToken,
     fence_once: Once,
@@ -100,6 +102,7 @@ impl Namespace {
             published,
             swap_requests: SwapRequests::new(),
             commit_state: CommitState::default(),
+            feed: FeedSource::default(),
             commit_wakeup,
             fenced: CancellationToken::new(),
             fence_once: Once::new(),
@@ -270,6 +273,7 @@ impl Namespace {
         let batches = self.writer.discard_requests();
         self.fenced.cancel();
         self.swap_requests.close();
+        self.feed.end_subscriptions();
         let mut namespaces = self.engine.namespaces.lock();
         if namespaces
             .get(&self.id)

@@ -8,7 +8,7 @@ use futures::future::try_join;
 use tierkv_format::{Manifest, NamedOwner, NamedProcess, NamespaceId, SegmentId};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_runtime::{Task, TaskClass};
-use tierkv_tree::{LogContent, Tree};
+use tierkv_tree::Tree;
 use tokio::time::timeout;
 
 use crate::claim_check::{check_claim, check_for_later_head};
@@ -24,13 +24,14 @@ use crate::recovery::{
     end_claimed_attachment, find_adopted_logs, flush_unreadable_logs, retry_inherited_logs,
     upload_embedded_copies,
 };
+use crate::replica::{PromotedRows, UnappliedLogs};
 use crate::rows::RowState;
 use crate::stream::TakeoverAnnouncement;
 use crate::unlocated_batches::mask_unlocated_batches;
 
 const STEP_TIMEOUT: Duration = Duration::from_secs(20);
 
-type Replay = Task<Result<Vec<LogContent>, EngineError>>;
+type Replay = Task<Result<UnappliedLogs, EngineError>>;
 
 /// A published claim. An earlier owner may still serve reads, and commit until its stream is sealed.
 pub struct Claim {
@@ -58,7 +59,9 @@ impl Engine {
         let reader = self.get_log_reader();
         let _announcement = self.announce_takeover(head.manifest.namespace as NamespaceId);
         // The reader keeps the stream's directories, so they are downloaded during the claim and the seal.
-        let prefetch = head.manifest.get_open_attachment().map(|attachment| {
+        let has_replica = self.find_replica_of_owner(&head.manifest).is_some();
+        let attachment = head.manifest.get_open_attachment().filter(|_| !has_replica);
+        let prefetch = attachment.map(|attachment| {
             let (reader, manifest) = (reader.clone(), head.manifest.clone());
             self.env.spawn(TaskClass::Control, async move {
                 let stream = reader.read_recent_head(attachment.stream).await?.manifest;
@@ -80,8 +83,7 @@ impl Engine {
             let reader = recovery_reader;
             let manifest = end_claimed_attachment(&engine, &reader, &claim).await?;
             drop(prefetch);
-            let (namespace, logs) = (manifest.namespace as NamespaceId, manifest.logs.clone());
-            let replay = async move { reader.read_logs(namespace, &logs).await };
+            let replay = UnappliedLogs::read(engine.clone(), reader, manifest.clone());
             Ok((manifest, engine.env.spawn(TaskClass::Control, replay)))
         });
         let blocks = BlockFilterLoad::start(self, &head.manifest);
@@ -181,21 +183,26 @@ impl Claim {
             let head = swap_manifest(&engine, &claim, proposal).await?;
             check_for_later_head(&engine.store, &head).await.map(|()| head)
         };
-        let (head, mut logs) = try_join(run_step("the activation", publish), replay).await?;
+        let (head, logs) = try_join(run_step("the activation", publish), replay).await?;
         if !adopted.logs.is_empty() {
             record_probe("engine.following_log_adopted");
             engine.counters.adopted_logs_total.inc_by(adopted.logs.len() as u64);
             tracing::info!(namespace = id, log_count = adopted.logs.len(), "adopted log segments");
         }
-        logs.extend(adopted.logs);
         let head = run_step("rereading logs", retry_inherited_logs(&engine, head)).await?;
+        let (promoted, mut logs) =
+            logs.promote_replica(&engine, &head.manifest, adopted.logs).await?;
+
         let flush = flush_unreadable_logs(&engine, head, &mut logs);
         let head = run_step("the flush of unreadable logs", flush).await?;
 
         let tree = Tree::open(engine.tree_context.clone(), id, head.manifest.tree.clone());
+        let (rows, erase_copies) =
+            promoted.map(|PromotedRows { rows, erase_copies, .. }| (rows, erase_copies)).unzip();
+        let blocks = blocks.replay_logs(&engine, &head.manifest, erase_copies.as_slice()).await?;
         let blocks = blocks.replay_logs(&engine, &head.manifest, &logs).await?;
         let permit = engine.replay_permits.acquire().await;
-        let rows = RowState::replay(&engine, &head.manifest, tree.clone(), logs).await?;
+        let rows = RowState::replay(&engine, &head.manifest, tree.clone(), rows, logs).await;
         drop(permit);
         let purger = activation.purger;
         Ok(PublishedActivation { engine, head, tree, rows, blocks, replaced_logs, purger })

@@ -47,6 +47,8 @@ pub struct UploadStallMeter {
     error_count: u64,
     /// When `error_count` last grew.
     error_time: Option<Instant>,
+    /// The last result, and its time.
+    last_stall: Option<(Duration, Instant)>,
 }
 
 impl UploadStallMeter {
@@ -70,6 +72,15 @@ impl UploadStallMeter {
         }
         let oldest_time = engine.pending_uploads.start_times.lock().values().next().copied();
         let start_time = oldest_time.map(|time| time.max(self.outage_time.unwrap_or(time)));
-        start_time.zip(self.error_time).map_or(Duration::ZERO, |(start, error)| error - start)
+        let stall =
+            start_time.zip(self.error_time).map_or(Duration::ZERO, |(start, error)| error - start);
+        // Nodes notice an outage at their next retries. If it ended their stalls at once, the last of them
+        // would seem to be the only one that stalls.
+        let former =
+            self.last_stall.filter(|_| oldest_time.is_some() && self.outage_time > oldest_time);
+        let stall =
+            former.map_or(stall, |(former, time)| stall.max(former.saturating_sub(now - time)));
+        self.last_stall = Some((stall, now));
+        stall
     }
 }

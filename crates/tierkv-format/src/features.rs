@@ -27,6 +27,8 @@ pub enum Feature {
     OpenMigrations = 8,
     /// Every node runs Lua scripts, and the bucket holds those of `SCRIPT LOAD`.
     Scripts = 10,
+    /// Owners send their batches to standbys. Nothing stored changes.
+    ReplicaFeed = 11,
 }
 
 impl Feature {
@@ -42,6 +44,7 @@ impl Feature {
         Self::Collections,
         Self::OpenMigrations,
         Self::Scripts,
+        Self::ReplicaFeed,
     ];
     /// The features that this release reads, but that only tests enable.
     pub const UNSTABLE: &[Self] = &[];

@@ -61,6 +61,8 @@ impl NodeConfig {
                 memtable_memory_bytes: budget.memtable_bytes,
                 // It is mostly unused, so it has no share: the row cache shrinks as it grows.
                 block_filter_bytes: budget.limit_bytes / 25,
+                // The same holds here. Owners aim for a third of `memtable_bytes`.
+                replica_memory_bytes: budget.memtable_bytes / 3 * 2,
                 memtable_bytes: engine.memtable_bytes.min(budget.memtable_bytes / 4),
                 ..engine
             },

@@ -14,6 +14,8 @@ pub enum Check {
     Reachability,
     /// An undocumented reply, `CORRUPT` without damage, or a write that overtook a redirect.
     Reply,
+    /// A replica has the rows that its owner sampled.
+    Replica,
     Erasure,
     Memory,
     /// A reply came later than the manual allows.

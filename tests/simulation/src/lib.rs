@@ -51,6 +51,7 @@ use crate::world::World;
 
 /// A scenario that takes longer than this in simulated time has hung.
 const SCENARIO_TIMEOUT: Duration = Duration::from_secs(3600);
+const REPLICA_START_TIME: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Report {
@@ -112,13 +113,17 @@ pub fn run_scenario<F: Future<Output = ()> + Send + 'static>(
 
 fn create_report(world: &World) -> Report {
     let history = world.history.lock();
+    let probe_counts = take_probe_counts();
+    if let Some(count) = probe_counts.get("engine.replica_mismatch") {
+        world.failures.report(Check::Replica, format!("{count} sampled rows differ"));
+    }
     let failure = world.failures.get_failure().or_else(|| {
         let clock_tolerance_us = world.parameters.get_clock_tolerance_us();
         let options = Options { clock_tolerance_us, ..Options::default() };
         let violation = check_history(&*history, &options).into_iter().next()?;
         Some(Failure { check: Check::History, message: violation.to_string() })
     });
-    let probes = take_probe_counts().into_iter().map(|(name, count)| (name.to_owned(), count));
+    let probes = probe_counts.into_iter().map(|(name, count)| (name.to_owned(), count));
     let store_faults = world.backend.get_statistics().fault_counts.into_iter();
     let store_faults = store_faults.map(|(name, count)| (format!("fault.store_{name}"), count));
     let (poll_count, schedule_fingerprint) = world.scheduler.get_trace_summary();
@@ -140,6 +145,10 @@ pub async fn run_random_scenario(world: Arc<World>) {
     // The other runs inject faults into the first takeovers too.
     if world.create_random().draw_flag(0.9) {
         world.wait_until("the first owner", || world.find_owner(0).is_some()).await;
+    }
+    if parameters.has_replicas {
+        world.wait_until_converged().await;
+        sleep(REPLICA_START_TIME).await;
     }
     let start_client = |_| world.spawn(workload::run_client(world.clone(), stop.clone()));
     let clients: Vec<_> = (0..parameters.client_count).map(start_client).collect();

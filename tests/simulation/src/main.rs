@@ -47,6 +47,9 @@ struct Arguments {
     /// The same, with Lua scripts and HyperLogLogs.
     #[arg(long)]
     scripts: bool,
+    /// Uses at least three nodes, and starts their replicas before the clients and the faults.
+    #[arg(long)]
+    replicas: bool,
     /// Runs each seed twice, and fails if the runs differ.
     #[arg(long)]
     replay: bool,
@@ -100,6 +103,9 @@ fn main() -> ExitCode {
         }
         if arguments.scripts {
             parameters = parameters.with_scripts();
+        }
+        if arguments.replicas {
+            parameters = parameters.with_replicas();
         }
         if arguments.collections {
             parameters = parameters.with_collections();

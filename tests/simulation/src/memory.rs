@@ -20,6 +20,9 @@ pub async fn watch_memory(world: Arc<World>) {
     let memtable_limit = u64::from(world.parameters.namespace_count)
         * config.memtable_memory_bytes as u64
         + queue_limit;
+    // Each send buffer may add a quarter of the pool, and so may the batch that each replica applies.
+    let quarter_count = 4 + world.machines.len() + usize::from(world.parameters.namespace_count);
+    let replica_limit = (config.replica_memory_bytes / 4 * quarter_count) as u64;
     loop {
         sleep(CHECK_INTERVAL).await;
         for process in world.list_processes() {
@@ -28,6 +31,7 @@ pub async fn watch_memory(world: Arc<World>) {
             for (name, value, limit) in [
                 ("queue_bytes", statistics.queue_bytes, queue_limit),
                 ("memtable_bytes", statistics.memtable_bytes, memtable_limit),
+                ("replica_bytes", statistics.replica_bytes, replica_limit),
                 ("task_count", process.get_task_count() as u64, MAX_TASK_COUNT as u64),
             ] {
                 if value > limit {

@@ -69,6 +69,8 @@ pub struct Parameters {
     pub has_ingests: bool,
     pub has_collections: bool,
     pub has_scripts: bool,
+    /// Whether the clients and the faults wait for the replicas to start.
+    pub has_replicas: bool,
 
     pub fault_kinds: Vec<FaultKind>,
     pub fault_duration: Duration,
@@ -126,6 +128,7 @@ impl Parameters {
             has_ingests: false,
             has_collections: false,
             has_scripts: false,
+            has_replicas: false,
             fault_kinds: Vec::new(),
             fault_duration: Duration::ZERO,
             mean_fault_interval: Duration::from_secs(1),
@@ -233,6 +236,11 @@ impl Parameters {
         Self { has_scripts: true, ..self.with_collections() }
     }
 
+    pub fn with_replicas(mut self) -> Self {
+        self.node.cluster.standby_interval.get_or_insert(Duration::from_secs(30).into());
+        Self { has_replicas: true, node_count: self.node_count.max(3), ..self }
+    }
+
     pub fn has_erase_blocks(&self) -> bool {
         !self.node.engine.default_settings.erase_block.is_zero()
     }
@@ -293,6 +301,7 @@ fn draw_node_config(random: &mut Random, config: &mut NodeConfig, has_markers: b
     engine.commit_copies = random.choose(&[1, 1, 1, 2]);
     engine.write_queue_bytes = random.choose(&[32 << 10, 1 << 20, 1 << 20]);
     engine.memtable_memory_bytes = random.choose(&[64 << 10, 16 << 20]);
+    engine.replica_memory_bytes = engine.memtable_memory_bytes / 3 * 2;
     engine.memtable_bytes = random.draw_size(2 << 10, 1 << 20);
     engine.flush_log_count = random.draw_size(2, 24);
     engine.batch_bytes = random.draw_size(256, 1 << 20);

@@ -9,6 +9,7 @@ use tierkv_bench::topology::Topology;
 use tierkv_testkit::client::{Client, Credentials, resolve_address};
 
 use crate::deployment::{Deployment, DeploymentOptions};
+use crate::erasure::search_files;
 use crate::report::Report;
 use crate::store::StoreControl;
 use crate::{Args, wait_until};
@@ -127,6 +128,18 @@ impl Target {
     pub fn check_processes(&self, report: &mut Report) {
         if let Some(deployment) = &self.deployment {
             report.require_none("no node exits by itself", &deployment.list_unexpected_exits());
+            // A killed process loses its counters, but not its log.
+            let logs = deployment.nodes.iter().flat_map(|node| {
+                search_files(&node.log_file, &[b"a replica's row differs"]).into_values()
+            });
+            let logs = Vec::from_iter(logs.map(|path| path.display().to_string()));
+            report.require_none("no replica's sampled row differs from its owner's", &logs);
         }
     }
+}
+
+/// Adds up one counter of the result of [`Target::collect_status`].
+pub fn sum_status_field(statuses: &[Value], pointer: &str) -> anyhow::Result<u64> {
+    let values = statuses.iter().map(|status| status.pointer(pointer).and_then(Value::as_u64));
+    values.sum::<Option<u64>>().with_context(|| format!("TIERKV STATUS has no counter {pointer}"))
 }

@@ -149,7 +149,7 @@ impl Drop for CacheState {
     }
 }
 
-/// The rows in RAM, in one [`RowIndex`] for each owned namespace. Removed rows are freed within about
+/// The rows in RAM, in one [`RowIndex`] for each namespace or replica. Removed rows are freed within about
 /// a second.
 pub struct RowCache {
     state: Arc<CacheState>,
@@ -178,17 +178,36 @@ impl RowCache {
         flushed_batch: u64,
         is_complete: bool,
     ) -> Arc<RowIndex> {
-        let CacheState { reclaimer, usage, directory, indexes, .. } = &*self.state;
-        let directory = directory.get_or_init(|| {
+        let index = self.create_replica_index(flushed_batch, is_complete);
+        self.promote_index(slot_map, namespace, &index);
+        index
+    }
+
+    /// Like [`Self::create_index`] for another node's namespace. Its rows never count as hot, and a flush
+    /// may end at any of its published batches.
+    pub fn create_replica_index(&self, flushed_batch: u64, is_complete: bool) -> Arc<RowIndex> {
+        let CacheState { reclaimer, usage, indexes, .. } = &*self.state;
+        let index =
+            Arc::new(RowIndex::new(reclaimer.clone(), usage.clone(), flushed_batch, is_complete));
+        indexes.lock().all.push(index.clone());
+        index
+    }
+
+    /// Makes a replica's `index` that of the owned `namespace`, unless it is closed.
+    pub fn promote_index(&self, slot_map: SlotMap, namespace: NamespaceId, index: &Arc<RowIndex>) {
+        assert!(index.belongs_to(&self.state.usage), "the index belongs to another cache");
+        let directory = self.state.directory.get_or_init(|| {
             let pointers = (0..slot_map.get_namespace_count()).map(|_| AtomicPtr::default());
             IndexDirectory { slot_map, pointers: pointers.collect() }
         });
         assert_eq!(slot_map, directory.slot_map, "the slot map of a cache cannot change");
-        let index =
-            Arc::new(RowIndex::new(reclaimer.clone(), usage.clone(), flushed_batch, is_complete));
-        indexes.lock().all.push(index.clone());
-        directory.pointers[usize::from(namespace)].swap(Arc::as_ptr(&index).cast_mut(), AcqRel);
-        index
+        index.update(|locked| {
+            if !locked.is_closed() {
+                locked.require_flush_cuts();
+                directory.pointers[usize::from(namespace)]
+                    .swap(Arc::as_ptr(index).cast_mut(), AcqRel);
+            }
+        });
     }
 
     /// Frees all rows of `index` in the background. The caller must not write to it again, nor use a
@@ -196,12 +215,15 @@ impl RowCache {
     pub fn close_index(&self, index: &Arc<RowIndex>) {
         assert!(index.belongs_to(&self.state.usage), "the index belongs to another cache");
         let address = Arc::as_ptr(index).cast_mut();
-        for pointer in self.state.directory.get().iter().flat_map(|directory| &directory.pointers) {
-            if pointer.load(Relaxed) == address {
+        // The lock excludes a promotion in between.
+        index.update(|index| {
+            let pointers =
+                self.state.directory.get().into_iter().flat_map(|directory| &directory.pointers);
+            for pointer in pointers.filter(|pointer| pointer.load(Relaxed) == address) {
                 let _ = pointer.compare_exchange(address, std::ptr::null_mut(), AcqRel, Relaxed);
             }
-        }
-        index.update(|index| index.close());
+            index.close();
+        });
         self.state.usage.rows_retired.notify_one();
     }
 

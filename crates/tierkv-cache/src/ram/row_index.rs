@@ -208,9 +208,13 @@ impl RowIndex {
         });
     }
 
+    pub fn are_fills_suspended(&self) -> bool {
+        !self.table.header.generation.load(SeqCst).is_multiple_of(2)
+    }
+
     /// Call it while the runs are replaced, before a reader can obtain the new ones.
     pub fn record_run_change(&self) {
-        if !self.table.header.generation.load(SeqCst).is_multiple_of(2) {
+        if self.are_fills_suspended() {
             self.table.header.generation.fetch_add(2, SeqCst);
         }
     }
@@ -441,6 +445,11 @@ impl LockedIndex<'_, '_> {
         self.index.table.header.is_complete.store(!self.state.is_closed, SeqCst);
     }
 
+    /// Declares that [`Self::hold_batch`] precedes each flush.
+    pub(super) fn require_flush_cuts(&mut self) {
+        self.state.usage.has_flush_cuts = true;
+    }
+
     /// Keeps the rows as of `batch`, which is not below the published one, for [`Self::list_dirty_rows`].
     pub fn hold_batch(&mut self, batch: Option<u64>) {
         self.table.hold_batch(batch);
@@ -478,7 +487,7 @@ impl LockedIndex<'_, '_> {
     }
 
     /// Makes the rows through `batch` clean. Readers must already see the runs that hold them.
-    /// `batch` is the published batch, or the one that was last held.
+    /// Except in a replica, `batch` is the published batch, or the one that was last held.
     pub fn set_flushed_batch(&mut self, batch: u64) {
         assert!(batch <= self.get_published_batch(), "batch {batch} is not published");
         self.index.table.header.flushed_batch.store(batch, SeqCst);

@@ -90,6 +90,8 @@ pub(super) struct IndexUsage {
     flushed_batch: u64,
     /// The last batch of the latest flush that has begun.
     flush_cut: u64,
+    /// False in a replica, which learns of a flush only afterwards, and so keeps a sum for each batch.
+    pub has_flush_cuts: bool,
     /// In batch order: the published rows on each side of `flush_cut`, then each unpublished batch.
     dirty: SmallVec<[DirtySum; 5]>,
     /// This index's part of [`CacheUsage::totals`].
@@ -130,6 +132,9 @@ impl IndexUsage {
 
     /// Merges the sums through `published_batch` that `flush_cut` does not separate.
     pub fn merge_published_sums(&mut self, published_batch: u64) {
+        if !self.has_flush_cuts {
+            return;
+        }
         self.dirty.dedup_by(|later, earlier| {
             let is_merged = later.last_batch <= published_batch
                 && !(earlier.last_batch..later.last_batch).contains(&self.flush_cut);

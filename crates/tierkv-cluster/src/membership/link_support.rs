@@ -16,7 +16,7 @@ use crate::transport::Network;
 #[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
 pub struct LinkIdentity {
     #[prost(fixed64, tag = 1)]
-    node_key: u64,
+    pub(crate) node_key: u64,
     #[prost(fixed64, tag = 2)]
     pub process_id: u64,
     /// The number of declared failures from which the process has recovered.
@@ -83,7 +83,7 @@ impl LinkSupport<'_> {
             .get_configs(key.map(|key| blake3::derive_key("tierkv peer link key pair", key)))
     }
 
-    fn create_link_peer(self, member: &Member) -> LinkPeer {
+    pub(crate) fn create_link_peer(self, member: &Member) -> LinkPeer {
         let local_version = self.0.get_local_member().message_version;
         LinkPeer {
             identity: LinkIdentity::from_member(member),

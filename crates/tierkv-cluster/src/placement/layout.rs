@@ -38,6 +38,16 @@ impl Layout {
         Some(self.nodes.get_keys()[*self.targets.get(usize::from(namespace))?])
     }
 
+    /// Returns, in order, the namespaces that the node `key` receives if their target fails.
+    pub fn list_standby_namespaces(&self, key: NodeKey) -> Vec<NamespaceId> {
+        let node = self.nodes.get_keys().iter().position(|other| *other == key);
+        let indexes = node.map(|node| self.nodes.list_standby_namespaces(&self.targets, node));
+        let mut namespaces =
+            Vec::from_iter(indexes.into_iter().flatten().map(|index| index as NamespaceId));
+        namespaces.sort_unstable();
+        namespaces
+    }
+
     pub fn is_neighbor(&self, key: NodeKey) -> bool {
         self.monitored.contains(&key) || self.witnesses.iter().any(|witness| witness.key == key)
     }

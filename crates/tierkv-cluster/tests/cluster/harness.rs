@@ -40,6 +40,7 @@ pub struct TestNode {
     /// This node's connection to the bucket.
     pub store_client: MemoryBackend,
     socket_id: u64,
+    _listener: tierkv_runtime::Task<()>,
 }
 
 pub struct TestCluster {
@@ -74,6 +75,18 @@ pub async fn wait_until(description: &str, mut condition: impl FnMut() -> bool) 
         sleep(Duration::from_millis(20)).await;
     }
     start_time.elapsed()
+}
+
+/// Does the server's part of accepting streams.
+async fn accept_feeds(cluster: Cluster, network: Arc<dyn tierkv_cluster::Network>) {
+    let accept = async |mut stream: tierkv_cluster::PeerStream| {
+        if let Ok(first_byte) = tokio::io::AsyncReadExt::read_u8(&mut stream).await {
+            cluster.accept_feed(first_byte, stream);
+        }
+    };
+    while let Ok(stream) = network.accept_stream().await {
+        let _ = tokio::time::timeout(SECOND, accept(stream)).await;
+    }
 }
 
 /// Prints each node's status if the test fails while this exists.
@@ -175,17 +188,29 @@ impl TestCluster {
         );
         let network = self.network.create_endpoint(config.peer_address);
         let socket_id = network.get_socket_id().unwrap();
-        let result =
-            Cluster::start(ClusterContext { engine: engine.clone(), network, directory }, config)
-                .await;
+        let result = Cluster::start(
+            ClusterContext { engine: engine.clone(), network: network.clone(), directory },
+            config,
+        )
+        .await;
         let cluster = result.inspect_err(|_| {
             process.set_state(RunState::Killed);
             self.network.release_socket(socket_id);
         })?;
         let worker = cluster.create_worker()?;
+        let _listener = env.spawn(TaskClass::Control, accept_feeds(cluster.clone(), network));
         self.nodes.lock().insert(
             index,
-            Arc::new(TestNode { env, process, engine, cluster, worker, store_client, socket_id }),
+            Arc::new(TestNode {
+                env,
+                process,
+                engine,
+                cluster,
+                worker,
+                store_client,
+                socket_id,
+                _listener,
+            }),
         );
         Ok(())
     }

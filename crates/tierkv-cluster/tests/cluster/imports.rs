@@ -16,6 +16,7 @@ const MODULE_ORDER: &[&str] = &[
     "lost_watches",
     "placement",
     "ownership",
+    "feed",
     "confirmation",
     "health",
     "clients",

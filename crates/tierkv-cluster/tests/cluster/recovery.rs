@@ -196,11 +196,8 @@ async fn many_namespaces_fail_over_within_two_seconds_on_a_fast_link() {
 }
 
 /// The ratio is that of 1 Gbit/s to 3,333 writes/s of 1 KiB.
-///
-/// Known issue: journal/bugs/slow-failover-with-many-namespaces.md
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the failover took")]
-async fn known_bug_many_namespaces_fail_over_within_two_seconds_on_a_slow_link() {
+async fn many_namespaces_fail_over_within_two_seconds_on_a_slow_link() {
     check_failover_with_unflushed_writes(37.0).await;
 }
 

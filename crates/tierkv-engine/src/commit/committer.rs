@@ -228,6 +228,7 @@ impl Committer {
             &update.removed_logs,
         );
         namespace.set_published(Published::new(&self.head, barrier_count));
+        namespace.feed_state();
         drop(publication);
         namespace.record_flushed_batch(&self.head);
         let has_changes = !requests.is_empty();

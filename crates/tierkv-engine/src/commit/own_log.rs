@@ -7,6 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tierkv_format::LogEntry;
 use tierkv_format::segment::{LogMetadata, PositionDigest};
+use tierkv_format::stream::DirectoryEntry;
 use tierkv_runtime::Reservation;
 use tierkv_store::Store;
 use tokio::sync::OwnedSemaphorePermit;
@@ -17,6 +18,7 @@ use super::log_chain::PendingDigests;
 use crate::log::{LogSegment, MAX_ENCODED_LOG_BYTES};
 use crate::maintenance::UploadScope;
 use crate::namespace::Namespace;
+use crate::replica::FedBatch;
 use crate::write::Batch;
 
 /// A smaller log, which a swap may embed, never waits for the uploads of other namespaces.
@@ -60,6 +62,20 @@ impl OwnLog {
         self.encoded.as_ref().map(|(segment, ..)| segment)
     }
 
+    fn feed_replicas(&self) {
+        if self.namespace.has_replicas() {
+            let (batch, clock_ms) = (self.batch.number, self.metadata.clock_ms);
+            let mut fed = FedBatch::default();
+            (fed.entry.batch, fed.entry.clock_ms) = (batch, clock_ms);
+            if let Some(LogSegment { info, bytes }) = self.get_segment() {
+                let log = LogEntry { batch, segment: info.clone(), ..LogEntry::default() };
+                (fed.entry.encoded_log, fed.segment) =
+                    (DirectoryEntry::encode_log(&log), bytes.clone());
+            }
+            self.namespace.feed_batch(fed);
+        }
+    }
+
     /// Makes `proposal` name this batch.
     pub fn append_to(&self, proposal: &mut tierkv_format::Manifest, is_embedded: bool) {
         proposal.last_batch += 1;
@@ -82,7 +98,7 @@ impl Log for OwnLog {
     async fn encode(&mut self) {
         let (engine, records) = (&self.namespace.engine, self.batch.sort_records());
         if records.is_empty() {
-            return;
+            return self.feed_replicas();
         }
         let digest = PositionDigest::new(records.iter().map(|record| record.get_position()));
         {
@@ -105,6 +121,7 @@ impl Log for OwnLog {
         // The encoded segment is a second copy of the records.
         let reservation = engine.queue_memory.force_reserve(segment.bytes.len());
         self.encoded = Some((segment, digest, reservation));
+        self.feed_replicas();
     }
 
     fn get_encoded_length(&self) -> usize {

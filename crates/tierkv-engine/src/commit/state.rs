@@ -28,7 +28,7 @@ pub(crate) struct CommitState {
 }
 
 impl Namespace {
-    pub(super) fn lock_publication(&self) -> MutexGuard<'_, u64> {
+    pub(crate) fn lock_publication(&self) -> MutexGuard<'_, u64> {
         self.commit_state.last_stream_batch.lock()
     }
 
@@ -47,6 +47,7 @@ impl Namespace {
         }
         self.publish_batch(batch);
         self.record_commit(batch, clock_ms);
+        self.feed_state();
         drop(last_stream_batch);
         self.start_due_flush();
     }

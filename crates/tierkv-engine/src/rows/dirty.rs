@@ -119,7 +119,21 @@ impl DirtyBatches {
 
     /// Returns the positions from `first_position` on that the batches through `last_batch` wrote.
     pub fn merge_positions(&self, first_position: Position, last_batch: u64) -> MergedPositions {
-        let batches = self.batches.iter().take_while(|batch| batch.number <= last_batch);
-        MergedPositions::new(batches.map(|batch| batch.positions.clone()), first_position)
+        MergedPositions::new(self.list_positions(last_batch), first_position)
+    }
+
+    /// Returns the positions of each batch through `last_batch`.
+    pub fn list_positions(&self, last_batch: u64) -> impl Iterator<Item = Arc<[Position]>> {
+        let batches = self.batches.iter().take_while(move |batch| batch.number <= last_batch);
+        batches.map(|batch| batch.positions.clone())
+    }
+
+    pub fn select_position(&self, random_number: usize) -> Option<Position> {
+        let positions = &self.batches[random_number.checked_rem(self.batches.len())?].positions;
+        Some(positions[(random_number / self.batches.len()).checked_rem(positions.len())?])
+    }
+
+    pub fn move_to_pool(&mut self, pool: &MemoryPool) {
+        self.reservation = pool.force_reserve(self.reservation.get_byte_count());
     }
 }

@@ -7,6 +7,7 @@ mod dirty;
 mod flush_input;
 mod loader;
 mod merged_positions;
+mod replica;
 mod view;
 
 use std::sync::Arc;
@@ -15,9 +16,9 @@ use parking_lot::{Mutex, RwLock};
 use tierkv_cache::{LockedIndex, OwnedRow, RowCache, RowIndex};
 use tierkv_format::edit::replay_edit;
 use tierkv_format::key::is_request;
-use tierkv_format::{Manifest, NamespaceId, Position, RecordKind, RecordRef, SlotMap};
+use tierkv_format::{Manifest, NamespaceId, Position, RecordKind, RecordRef};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
-use tierkv_runtime::yield_if_due;
+use tierkv_runtime::{MemoryPool, yield_if_due};
 use tierkv_tree::{LogContent, Tree};
 
 use self::dirty::DirtyBatches;
@@ -25,7 +26,7 @@ pub(crate) use self::dirty::UnflushedSize;
 use self::loader::Loader;
 pub(crate) use self::view::{DirtyPage, Runs, Source, View};
 use crate::engine::Engine;
-use crate::error::{EngineError, ReadError};
+use crate::error::ReadError;
 
 /// A pass over many rows prefetches this many, and then locks the index for them.
 const ROWS_PER_LOCK: usize = 32;
@@ -50,36 +51,52 @@ pub(crate) struct RowState {
 }
 
 impl RowState {
-    /// Returns the state of `manifest`, given its `tree` and its intact `logs`.
+    /// Returns an empty state over `tree`, whose unflushed rows count in `pool`.
+    fn new(engine: &Engine, pool: &MemoryPool, tree: Arc<Tree>, flushed_batch: u64) -> Arc<Self> {
+        Arc::new(Self {
+            cache: engine.row_cache.clone(),
+            index: engine
+                .row_cache
+                .create_replica_index(flushed_batch, tree.get_shape().run_count == 0),
+            base: RwLock::new(Some(Base { tree, flushed_batch })),
+            dirty: Mutex::new(DirtyBatches::new(pool)),
+            loader: Loader::new(engine.read_memory.clone()),
+        })
+    }
+
+    /// Returns the state of `manifest`, given its `tree`, and its intact `logs` that `replica_rows` lacks.
     pub async fn replay(
         engine: &Engine,
         manifest: &Manifest,
         tree: Arc<Tree>,
+        replica_rows: Option<Arc<Self>>,
         logs: Vec<LogContent>,
-    ) -> Result<Arc<Self>, EngineError> {
-        let flushed_batch = logs.first().map_or(manifest.last_batch, |log| log.entry.batch - 1);
-        let index = engine.row_cache.create_index(
-            SlotMap::new(engine.get_cluster_record().namespace_count),
-            manifest.namespace as NamespaceId,
-            flushed_batch,
-            manifest.tree.runs.is_empty(),
-        );
-        let state = Arc::new(Self {
-            cache: engine.row_cache.clone(),
-            index,
-            base: RwLock::new(Some(Base { tree, flushed_batch })),
-            dirty: Mutex::new(DirtyBatches::new(&engine.memtable_memory)),
-            loader: Loader::new(engine.read_memory.clone()),
-        });
+    ) -> Arc<Self> {
+        let pool = &engine.memtable_memory;
+        let state = match replica_rows {
+            Some(state) => {
+                state.dirty.lock().move_to_pool(pool);
+                state.apply_tree(tree, false);
+                state
+            }
+            None => {
+                let flushed_batch =
+                    logs.first().map_or(manifest.last_batch, |log| log.entry.batch - 1);
+                Self::new(engine, pool, tree, flushed_batch)
+            }
+        };
+        let slot_map = engine.get_cluster_record().get_slot_map();
+        engine.row_cache.promote_index(slot_map, manifest.namespace as NamespaceId, &state.index);
         for log in logs {
             let is_cleared = Some(log.entry.batch) <= manifest.tree.cleared_through_batch;
-            state.replay_log(log, is_cleared).await?;
+            state.replay_log(log, is_cleared).await;
         }
         state.index.update(|index| index.publish(manifest.last_batch));
-        Ok(state)
+        state
     }
 
-    async fn replay_log(&self, log: LogContent, is_cleared: bool) -> Result<(), EngineError> {
+    /// Makes `log` visible. If `is_cleared`, a FLUSHALL has followed it.
+    pub async fn replay_log(&self, log: LogContent, is_cleared: bool) {
         let LogContent { entry, mut records, damaged } = log;
         assert!(damaged.is_empty(), "the log of batch {} is unreadable", entry.batch);
         records.retain(|record| !is_cleared || is_request(record.get_position()));
@@ -98,7 +115,6 @@ impl RowState {
         let log_bytes = records.iter().map(|record| record.as_bytes().len()).sum();
         let positions = records.iter().map(|record| record.get_position()).collect();
         self.publish_batch(entry.batch, positions, log_bytes);
-        Ok(())
     }
 
     fn prefetch_rows(&self, positions: impl Iterator<Item = Position> + Clone) {

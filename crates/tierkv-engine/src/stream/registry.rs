@@ -101,8 +101,11 @@ impl Engine {
         {
             return reader;
         }
-        let reader =
-            Arc::new(LogReader::for_takeovers(&self.store, self.streams.takeovers.clone()));
+        let reader = Arc::new(LogReader::for_takeovers(
+            &self.store,
+            self.streams.takeovers.clone(),
+            self.replicas.clone(),
+        ));
         *current = Some((Arc::downgrade(&reader), Instant::now()));
         let retained = reader.clone();
         self.env.spawn_detached(TaskClass::Control, async move {

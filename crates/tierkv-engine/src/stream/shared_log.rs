@@ -16,6 +16,7 @@ use crate::commit::Log;
 use crate::engine::Engine;
 use crate::log::{LogSegment, MAX_UPLOAD_RETRY_DELAY, upload_log};
 use crate::namespace::Namespace;
+use crate::replica::FedBatch;
 use crate::write::Batch;
 
 /// The frames of a segment and its directory entry.
@@ -65,6 +66,8 @@ impl SharedLog {
         let mut bytes = Vec::with_capacity(batch_bytes + self.footer.get_byte_count());
         let (mut entries, mut checksum) =
             (Vec::with_capacity(self.batches.len()), Checksum::new(id, 0));
+        // A slice of `bytes` would retain the batches of all other namespaces.
+        let mut fed_segments = Vec::new();
         for MemberBatch { membership, batch, clock_ms } in &self.batches {
             let records = batch.sort_records();
             let (required_batch, clock_ms) = (batch.number - 1, *clock_ms);
@@ -74,6 +77,9 @@ impl SharedLog {
             let digest = Some(PositionDigest::new(records.iter().map(|each| each.get_position())));
             let log =
                 LogEntry { batch: batch.number, segment: info, digest, ..LogEntry::default() };
+            if membership.namespace.has_replicas() {
+                fed_segments.push((entries.len(), segment.clone()));
+            }
             entries.push(DirectoryEntry {
                 namespace: membership.namespace.id.into(),
                 attachment: membership.attachment.number,
@@ -97,6 +103,15 @@ impl SharedLog {
         (self.info.length, self.info.checksum) = (bytes.len() as u64, checksum.finish());
         self.info.segment_count = self.batches.len() as u32;
         self.bytes = bytes.into();
+        for (index, segment) in fed_segments {
+            let (entry, stream_log) =
+                (self.footer.directory.entries[index].clone(), Some(self.info));
+            self.batches[index].membership.namespace.feed_batch(FedBatch {
+                entry,
+                stream_log,
+                segment,
+            });
+        }
     }
 }
 

@@ -200,8 +200,24 @@ impl LogReader {
             let object = stream.stream.get_manifest_key(stream.sequence);
             return Err(EngineError::StreamIsAhead { object });
         }
-        let batches = manifest.last_batch + 1..=entry.last_batch;
-        let mut tail = self.locate_batches(stream, namespace, batches, entry.first_log).await?;
+        let (mut tail, mut first_log) = (StreamTail::default(), entry.first_log);
+        let (replica, mut batch) = (self.get_replica(namespace), manifest.last_batch + 1);
+        while let Some(replica) = replica.as_ref().filter(|_| batch <= entry.last_batch)
+            && let Some((log, received)) = replica.logs.lock().locate_batch(batch, stream)
+        {
+            first_log = log.segment.id.get_log_number();
+            // The activation must not name an unproven log.
+            if stream.get_embedded_copy(log.segment.id).is_some() {
+                break;
+            }
+            tail.add_commit_time(batch - 1, received.previous_visible_ms);
+            tail.logs.push(log);
+            (batch, first_log) = (batch + 1, first_log + 1);
+        }
+        let stored =
+            self.locate_batches(stream, namespace, batch..=entry.last_batch, first_log).await?;
+        tail.logs.extend(stored.logs);
+        tail.commit_times.extend(stored.commit_times);
         tail.add_commit_time(entry.last_batch, entry.visible_ms);
         Ok(StreamTail { clock_ms: entry.clock_ms, ..tail })
     }

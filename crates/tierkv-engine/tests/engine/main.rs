@@ -15,6 +15,7 @@ mod ledger_times;
 mod memory;
 mod model;
 mod reads;
+mod replicas;
 mod requests;
 mod retained_logs;
 mod store_assumptions;

@@ -150,6 +150,10 @@ pub(crate) async fn accept_links(worker: Weak<Worker>, network: Arc<dyn Network>
 
 async fn establish_link(worker: Arc<Worker>, mut stream: PeerStream) -> io::Result<()> {
     let (server, first_byte) = (worker.server.clone(), stream.read_u8().await?);
+    if tierkv_cluster::is_feed_stream(first_byte) {
+        server.cluster.accept_feed(first_byte, stream);
+        return Ok(());
+    }
     let (stream, hello, peer) = authenticate_link(&server, first_byte, stream).await?;
     let (link_id, version) = (hello.link_id, hello.version());
     let link = Arc::new(InboundLink {

@@ -100,6 +100,8 @@ async fn deferred_read_waits_for_the_next_owner() {
     const READ_COUNT: usize = 500;
     let [entry, owner, _other] = start_distant_nodes(&Deployment::default(), 10).await;
     let (key, mut client) = (owner.find_owned_key(), entry.connect_to_port(Port::Proxy));
+    // The row must stay in a log, and the standby's subscription causes a flush.
+    sleep(Duration::from_secs(3)).await;
     client.call(&format!("SETRANGE {key} 300000 x")).await;
     client.send(&vec![format!("GET {key}"); READ_COUNT]).await;
     let receive_replies = async {

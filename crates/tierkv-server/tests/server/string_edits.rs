@@ -78,7 +78,11 @@ async fn edited_strings_survive_failovers() {
     }
     assert!(take_probe_counts()["engine.edit_replayed"] > 20);
     plant_bug(Some("edit_omits_earlier_changes"));
-    assert!(!are_replies_like_the_model(1).await);
+    // A replica that finds the difference causes a flush, after which no successor replays the edits.
+    assert!(
+        !are_replies_like_the_model(1).await
+            || take_probe_counts().contains_key("engine.replica_mismatch")
+    );
 }
 
 #[tokio::test(start_paused = true)]

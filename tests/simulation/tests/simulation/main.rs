@@ -20,6 +20,7 @@ mod planted_bugs;
 mod ports;
 mod proxy;
 mod public_bugs;
+mod replicas;
 mod request_path;
 mod row_index;
 mod scripts;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use futures::future::select_all;
 use tierkv_simulation::failure::Check;
+use tierkv_simulation::parameters::Parameters;
 use tierkv_simulation::process::LinkFaults;
 use tierkv_simulation::resp::{Connection, Reply};
 use tierkv_simulation::run_scenario;
@@ -12,6 +13,13 @@ use tierkv_store::{Fault, Method};
 use tokio::time::sleep;
 
 use crate::stage::{SECOND, Stage, check_rule, create_parameters, create_rule, expect_success};
+
+/// A standby's subscription causes a flush, which adds swaps and leaves a successor without the row.
+fn create_parameters_without_standbys(node_count: usize) -> Parameters {
+    let mut parameters = create_parameters(node_count);
+    parameters.node.cluster.standby_interval = None;
+    parameters
+}
 
 /// Waits until one of the other nodes sends a swap, and returns that node, paused.
 async fn pause_claimant(stage: &Stage) -> usize {
@@ -70,7 +78,7 @@ fn slow_head_read_does_not_undo_a_revocation() {
             stage.read_at(stage.owner).await;
         }
     }
-    check_rule("head_read_overwrites_epoch", create_parameters(3), run);
+    check_rule("head_read_overwrites_epoch", create_parameters_without_standbys(3), run);
 }
 
 /// A claimant's activation is published, and its reply arrives after the next takeover. The next
@@ -105,7 +113,7 @@ fn late_activation_reply_does_not_undo_a_revocation() {
             sleep(SECOND / 10).await;
         }
     }
-    check_rule("stateless_consent", create_parameters(4), run);
+    check_rule("stateless_consent", create_parameters_without_standbys(4), run);
 }
 
 /// A node takes a namespace over between two commands of one pipeline.

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use serde::Serialize;
 use serde_json::{Value, json};
 use tierkv_bench::report::format_counts;
@@ -171,12 +171,7 @@ fn abandon_reads(target: &Target, generator: &Generator, key_prefix: &str, key_c
 
 fn collect_node_totals(target: &Target) -> anyhow::Result<NodeTotals> {
     let statuses = target.collect_status()?;
-    let sum_field = |pointer: &str| {
-        let values = statuses.iter().map(|status| status.pointer(pointer).and_then(Value::as_u64));
-        values
-            .sum::<Option<u64>>()
-            .with_context(|| format!("TIERKV STATUS has no counter {pointer}"))
-    };
+    let sum_field = |pointer: &str| crate::target::sum_status_field(&statuses, pointer);
     Ok(NodeTotals {
         store_requests: ["gets", "puts", "heads", "lists", "deletes"]
             .map(|method| sum_field(&format!("/store/{method}_total")))

@@ -11,6 +11,7 @@ use tierkv_testkit::client::Reply;
 use super::*;
 use crate::deployment::{DeploymentOptions, NetworkConditions};
 use crate::nemesis::Fault;
+use crate::target::sum_status_field;
 use crate::wait_until;
 
 const FAILOVER_LIMIT: Duration = Duration::from_secs(2);
@@ -87,9 +88,23 @@ pub fn run(args: &Args, report: &mut Report) -> anyhow::Result<()> {
     })?;
     let verify = generator.verify_rows(&mut create_progress_logger(report, "verify"))?;
     check_answers(report, "every answer is right", &[&restart, &failures, &verify]);
+    check_replicas(report, &target)?;
     late_writes::check_late_writes(report, &target, deployment)?;
     flushes::check_flushes(report, &target, deployment)?;
     target.check_processes(report);
+    Ok(())
+}
+
+fn check_replicas(report: &mut Report, target: &Target) -> anyhow::Result<()> {
+    let statuses = target.collect_status()?;
+    let sum_counter = |name| sum_status_field(&statuses, &format!("/engine/replica_{name}_total"));
+    let (sample_count, mismatch_count) = (sum_counter("samples")?, sum_counter("mismatches")?);
+    report.require(
+        "replicas have the rows that their owners sampled",
+        sample_count > 0 && mismatch_count == 0,
+        format!("{mismatch_count} of {sample_count} differ"),
+    );
+    report.add_figure("takeovers from a replica", sum_counter("promotions")?);
     Ok(())
 }
 

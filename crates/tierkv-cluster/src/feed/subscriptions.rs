@@ -1,0 +1,118 @@
+//! Keeps this node subscribed to the namespaces that it receives if their owner fails.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tierkv_engine::FeedSubscriber;
+use tierkv_format::{Feature, NamespaceId};
+use tierkv_runtime::{Task, TaskClass};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::connection::{connect_to_owner, exchange_messages};
+use crate::membership::Member;
+use crate::ownership::Ownership;
+use crate::placement::Layout;
+
+const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
+/// Each subscription costs a flush, so roles count only once the layout is this old.
+const SETTLE_TIME: Duration = Duration::from_secs(1);
+const RECONNECT_DELAYS: (Duration, Duration) =
+    (Duration::from_millis(500), Duration::from_secs(30));
+
+struct OwnerConnection {
+    /// In order.
+    namespaces: watch::Sender<Vec<NamespaceId>>,
+    _task: Task<()>,
+}
+
+pub(crate) async fn follow_owners(ownership: Arc<Ownership>) {
+    let Ownership { node, membership, placement, .. } = &*ownership;
+    // By the owner's process ID.
+    let mut connections = BTreeMap::<u64, OwnerConnection>::new();
+    let (mut settled_layout, mut namespaces) = (None::<Arc<Layout>>, Vec::new());
+    loop {
+        sleep(UPDATE_INTERVAL).await;
+        if !node.engine.get_features().contains(Feature::ReplicaFeed) {
+            continue;
+        }
+        placement.wait_for_stable_layout(SETTLE_TIME).await;
+        let layout = placement.get_layout();
+        if settled_layout
+            .replace(layout.clone())
+            .is_none_or(|former| !Arc::ptr_eq(&former, &layout))
+        {
+            namespaces = layout.list_standby_namespaces(node.key);
+        }
+        // A standby that has become the target needs its replica until its takeover.
+        let is_target = |namespace| layout.get_target(namespace) == Some(node.key);
+        let is_standby = |namespace| namespaces.binary_search(&namespace).is_ok();
+        node.engine.retain_replicas(|namespace| is_standby(namespace) || is_target(namespace));
+
+        let mut owners = BTreeMap::<u64, (Arc<Member>, Vec<NamespaceId>)>::new();
+        for namespace in node.list_namespaces() {
+            if (is_standby(namespace)
+                || (is_target(namespace) && node.engine.get_replica(namespace).is_some()))
+                && let Some(key) = membership.get_owner(namespace).filter(|key| *key != node.key)
+                && let Some(owner) = membership.get_member(key).filter(|owner| owner.is_live())
+            {
+                owners.entry(owner.process_id).or_insert((owner, Vec::new())).1.push(namespace);
+            }
+        }
+        connections.retain(|process_id, _| owners.contains_key(process_id));
+        for (process_id, (owner, owned_namespaces)) in owners {
+            let connection = connections.entry(process_id).or_insert_with(|| {
+                let (namespaces, receiver) = watch::channel(owned_namespaces.clone());
+                let follow = follow_owner(ownership.clone(), owner, receiver);
+                OwnerConnection { namespaces, _task: node.env.spawn(TaskClass::Control, follow) }
+            });
+            if *connection.namespaces.borrow() != owned_namespaces {
+                connection.namespaces.send_replace(owned_namespaces);
+            }
+        }
+    }
+}
+
+async fn follow_owner(
+    ownership: Arc<Ownership>,
+    owner: Arc<Member>,
+    mut namespaces: watch::Receiver<Vec<NamespaceId>>,
+) {
+    let (min_delay, max_delay) = RECONNECT_DELAYS;
+    let mut delay = min_delay;
+    loop {
+        let start_time = Instant::now();
+        let Err(error) = run_connection(&ownership, &owner, &mut namespaces).await;
+        tracing::debug!(owner = owner.node_id, %error, "the feed connection closed");
+        if start_time.elapsed() > max_delay {
+            delay = min_delay;
+        }
+        sleep(ownership.node.env.apply_jitter(delay)).await;
+        delay = max_delay.min(delay * 2);
+    }
+}
+
+async fn run_connection(
+    ownership: &Ownership,
+    owner: &Member,
+    namespaces: &mut watch::Receiver<Vec<NamespaceId>>,
+) -> io::Result<Infallible> {
+    let stream = connect_to_owner(ownership, owner).await?;
+    let subscriber = FeedSubscriber::new(ownership.node.engine.clone());
+    let update_subscriptions = async {
+        loop {
+            subscriber.update_subscriptions(&namespaces.borrow_and_update());
+            if let Ok(result) = timeout(2 * UPDATE_INTERVAL, namespaces.changed()).await {
+                result.map_err(io::Error::other)?;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        result = update_subscriptions => result,
+        result = exchange_messages(stream, &subscriber, &ownership.node.counters) => result,
+    }
+}

@@ -1,0 +1,307 @@
+//! The task that applies a feed to the rows of one replica.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tierkv_format::erase_index::parse_erase_key;
+use tierkv_format::key::is_request;
+use tierkv_format::{LogEntry, Manifest, Record, TreeManifest};
+use tierkv_runtime::instrument::{is_bug_planted, record_probe};
+use tierkv_tree::{LogContent, Tree};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep_until};
+
+use super::handle::{Command, Replica, ReplicaState, TreeVersion};
+use super::message::{Accept, FedManifest, FedState, FeedBody};
+use super::promotion::PromotedRows;
+use super::queue::SubscriptionSender;
+use crate::engine::Engine;
+use crate::rows::RowState;
+
+/// A tree is adopted after this time even if it is not warm. The owner deletes the objects of the
+/// previous one after `gc_grace`.
+const MAX_ADOPTION_DELAY: Duration = Duration::from_secs(30);
+
+/// Why a replica cannot continue.
+type ResetReason = &'static str;
+
+pub(super) struct Follower {
+    engine: Arc<Engine>,
+    replica: Arc<Replica>,
+    sender: SubscriptionSender,
+    last_omitted_batch: u64,
+    /// `None` until a tree holds `last_omitted_batch`.
+    rows: Option<Arc<RowState>>,
+    visible_batch: u64,
+    /// The owner's published clock.
+    clock_ms: u64,
+    latest_tree: Option<TreeVersion>,
+    /// The version that `rows` uses.
+    adopted_sequence: u64,
+    adoption_deadline: Option<Instant>,
+    /// That of `latest_tree`.
+    cleared_through_batch: Option<u64>,
+    /// The unflushed records of the erase index, each with its batch. A successor's block filter needs them.
+    erase_copies: Vec<(u64, Record)>,
+    commands: mpsc::UnboundedReceiver<Command>,
+}
+
+impl Follower {
+    pub fn new(
+        engine: Arc<Engine>,
+        replica: Arc<Replica>,
+        sender: SubscriptionSender,
+        accept: Accept,
+        commands: mpsc::UnboundedReceiver<Command>,
+    ) -> Self {
+        Self {
+            engine,
+            replica,
+            sender,
+            last_omitted_batch: accept.last_omitted_batch,
+            rows: None,
+            visible_batch: 0,
+            clock_ms: 0,
+            latest_tree: None,
+            adopted_sequence: 0,
+            adoption_deadline: None,
+            cleared_through_batch: None,
+            erase_copies: Vec::new(),
+            commands,
+        }
+    }
+
+    pub async fn run(mut self) {
+        let closed = self.replica.closed.clone();
+        if let Some(Err(reason)) = closed.run_until_cancelled(self.run_commands()).await {
+            self.engine.reset_replica(&self.replica, reason);
+        }
+    }
+
+    async fn run_commands(&mut self) -> Result<(), ResetReason> {
+        loop {
+            let deadline = self.adoption_deadline;
+            let command = tokio::select! {
+                biased;
+                () = async { sleep_until(deadline.unwrap_or_else(Instant::now)).await }, if deadline.is_some() => {
+                    self.latest_tree.clone().map(Command::AdoptTree)
+                }
+                command = self.commands.recv() => command,
+            };
+            match command {
+                Some(Command::Message(body, _reservation)) => self.handle_message(body).await?,
+                Some(Command::AdoptTree(version)) => self.adopt_tree(version).await,
+                Some(Command::Purge(sender)) => {
+                    self.adopt_latest_tree().await;
+                    if let Some(rows) = &self.rows {
+                        rows.remove_dead_rows(self.clock_ms).await;
+                    }
+                    let _ = sender.send(());
+                }
+                Some(Command::Promote(manifest, logs, sender)) => {
+                    if let Some(rows) = self.take_rows(&manifest, &logs).await {
+                        let _ = sender.send(rows);
+                    }
+                    return Ok(());
+                }
+                Some(Command::Close(_)) | None => return Ok(()),
+            }
+        }
+    }
+
+    async fn handle_message(&mut self, body: FeedBody) -> Result<(), ResetReason> {
+        match body {
+            FeedBody::State(state) => self.apply_state(state).await,
+            _ => Err("the owner sent an unexpected message"),
+        }
+    }
+
+    async fn apply_state(&mut self, mut state: FedState) -> Result<(), ResetReason> {
+        let has_manifest = state.manifest.is_some();
+        if let Some(manifest) = state.manifest.take() {
+            self.apply_manifest(*manifest).await?;
+        }
+        self.clock_ms = self.clock_ms.max(state.clock_ms);
+        self.publish_batches(state.visible_batch).await?;
+        let latest = self.latest_tree.clone().ok_or("the owner sent no manifest")?;
+        if has_manifest {
+            self.replica.logs.lock().remove_through(latest.flushed_batch);
+            self.erase_copies.retain(|(batch, _)| *batch > latest.flushed_batch);
+        }
+        if let Some(rows) = self.rows.clone() {
+            if latest.flushed_batch > self.visible_batch {
+                return Err("the owner has flushed a batch that is not visible");
+            }
+            let pool = &self.engine.replicas.memory;
+            if pool.get_used_bytes() > pool.get_limit_bytes() / 4 * 3
+                || rows.get_tree().is_ok_and(|tree| Arc::ptr_eq(&tree, &latest.tree))
+            {
+                self.adopt_tree(latest).await;
+            }
+            self.compare_samples(&rows, &state)?;
+        }
+        self.announce_state();
+        if has_manifest && self.adoption_deadline.is_some() {
+            self.engine.replicas.tree_received.notify_one();
+        }
+        Ok(())
+    }
+
+    /// Applies at once what changes answers. A flush or a merge changes none, so its tree can wait.
+    async fn apply_manifest(&mut self, manifest: FedManifest) -> Result<(), ResetReason> {
+        let FedManifest { sequence, flushed_batch, tree, has_replaced_rows } = manifest;
+        if has_replaced_rows && !is_bug_planted("ingest_keeps_unadopted_rows") {
+            // The rows that the owner has flushed can be replaced too, so they must be clean.
+            self.adopt_latest_tree().await;
+        }
+        let former_cleared_batch = self.cleared_through_batch;
+        let tree = self.open_tree(tree).ok_or("the owner sent no tree")?;
+        self.latest_tree = Some(TreeVersion { tree: tree.clone(), sequence, flushed_batch });
+        match &self.rows {
+            None if flushed_batch >= self.last_omitted_batch => {
+                record_probe("engine.replica_started");
+                let namespace = self.replica.namespace;
+                self.rows = Some(RowState::for_replica(&self.engine, tree, flushed_batch));
+                (self.visible_batch, self.adopted_sequence) = (flushed_batch, sequence);
+                tracing::debug!(namespace, flushed_batch, "a replica has started");
+                self.sender.send_control(FeedBody::Ready(()));
+            }
+            Some(rows)
+                if self.cleared_through_batch != former_cleared_batch
+                    && !is_bug_planted("replica_ignores_clear") =>
+            {
+                if self.cleared_through_batch != Some(self.visible_batch) {
+                    return Err("a FLUSHALL does not start the next batch");
+                }
+                record_probe("engine.replica_cleared");
+                rows.apply_clear(tree);
+                rows.remove_cleared_rows().await;
+            }
+            Some(rows) if has_replaced_rows => {
+                record_probe("engine.replica_rows_replaced");
+                rows.replace_clean_rows(tree).await;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Returns the latest tree if `manifest` is `None`.
+    fn open_tree(&mut self, manifest: Option<TreeManifest>) -> Option<Arc<Tree>> {
+        let latest = self.latest_tree.as_ref().map(|latest| latest.tree.clone());
+        let Some(manifest) = manifest else { return latest };
+        self.cleared_through_batch = manifest.cleared_through_batch;
+        let tree = match latest {
+            Some(latest) => latest.open_version(manifest),
+            None => Tree::open(self.engine.tree_context.clone(), self.replica.namespace, manifest),
+        };
+        tree.mark_as_unpinned();
+        Some(tree)
+    }
+
+    /// Makes the batches through `last_batch` visible, in order.
+    async fn publish_batches(&mut self, last_batch: u64) -> Result<(), ResetReason> {
+        let Some(rows) = &self.rows else { return Ok(()) };
+        for number in self.visible_batch + 1..=last_batch {
+            let batch = self.replica.logs.lock().get_batch(number).ok_or("a batch is missing")?;
+            let mut log = batch.decode_content().ok_or("a batch is damaged")?;
+            for record in log.records.iter().filter(|record| is_request(record.get_position())) {
+                if let Some((_, Some(_))) = parse_erase_key(record.get_key()) {
+                    let copy = Record::from_encoded(Bytes::copy_from_slice(record.as_bytes()));
+                    self.erase_copies.push((number, copy));
+                }
+            }
+            if is_bug_planted("replica_skips_deletes") {
+                log.records
+                    .retain(|record| record.get_kind() != tierkv_format::RecordKind::Tombstone);
+            }
+            rows.replay_log(log, Some(number) <= self.cleared_through_batch).await;
+            self.visible_batch = number;
+            // A takeover must find each batch either applied or with its segment.
+            self.replica.state.send_modify(|state| state.visible_batch = number);
+            self.replica.logs.lock().release_segment(number);
+        }
+        Ok(())
+    }
+
+    async fn adopt_latest_tree(&mut self) {
+        if let Some(latest) = self.latest_tree.clone() {
+            self.adopt_tree(latest).await;
+        }
+    }
+
+    async fn adopt_tree(&mut self, version: TreeVersion) {
+        if let Some(rows) = self.rows.as_ref().filter(|_| version.sequence > self.adopted_sequence)
+        {
+            rows.apply_flushed_tree(version.tree, version.flushed_batch).await;
+            (self.adopted_sequence, self.adoption_deadline) = (version.sequence, None);
+            self.announce_state();
+        }
+    }
+
+    fn announce_state(&mut self) {
+        let next_tree = (self.latest_tree.clone())
+            .filter(|latest| self.rows.is_some() && latest.sequence > self.adopted_sequence);
+        if next_tree.is_some() {
+            self.adoption_deadline.get_or_insert_with(|| Instant::now() + MAX_ADOPTION_DELAY);
+        }
+        self.replica.state.send_replace(ReplicaState {
+            rows: self.rows.clone(),
+            next_tree,
+            sequence: self.latest_tree.as_ref().map_or(0, |latest| latest.sequence),
+            visible_batch: self.visible_batch,
+        });
+    }
+
+    fn compare_samples(&self, rows: &RowState, state: &FedState) -> Result<(), ResetReason> {
+        let (guard, counters) = (self.engine.row_cache.pin(), &self.engine.counters);
+        let snapshot = rows.get_index().read(&guard);
+        let samples = state.samples.iter().filter(|_| state.visible_batch == self.visible_batch);
+        for is_equal in samples.filter_map(|sample| sample.compare_with(snapshot, state.clock_ms)) {
+            record_probe("engine.replica_sample_compared");
+            counters.replica_samples_total.inc();
+            if !is_equal {
+                record_probe("engine.replica_mismatch");
+                counters.replica_mismatches_total.inc();
+                let (namespace, batch) = (self.replica.namespace, self.visible_batch);
+                tracing::error!(namespace, batch, "a replica's row differs from the owner's");
+                return Err("a sampled row differs");
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the rows over the tree of `manifest`, if its `logs` start with the applied batches.
+    async fn take_rows(&mut self, manifest: &Manifest, logs: &[LogEntry]) -> Option<PromotedRows> {
+        let (latest, flushed_batch) = (self.latest_tree.clone()?, manifest.get_flushed_batch());
+        let is_prefix = (latest.flushed_batch..=self.visible_batch).contains(&flushed_batch)
+            && self.visible_batch <= manifest.last_batch
+            && self.cleared_through_batch == manifest.tree.cleared_through_batch
+            && self.replica.logs.lock().has_same_logs(logs, flushed_batch, self.visible_batch);
+        let rows = self.rows.take_if(|_| is_prefix)?;
+        self.announce_state();
+        let tree = latest.tree.open_version(manifest.tree.clone());
+        rows.apply_flushed_tree(tree.clone(), flushed_batch).await;
+        // The swaps that the feed lacks may have committed an ingest.
+        if latest.tree.get_manifest() != tree.get_manifest()
+            && !is_bug_planted("promotion_misses_ingest")
+        {
+            rows.replace_clean_rows(tree).await;
+        }
+
+        let copies = self.erase_copies.drain(..).filter(|(batch, _)| *batch > flushed_batch);
+        let records = copies.map(|(_, record)| record).collect();
+        let erase_copies = LogContent { entry: LogEntry::default(), records, damaged: Vec::new() };
+        Some(PromotedRows { rows, last_batch: self.visible_batch, erase_copies })
+    }
+}
+
+impl Drop for Follower {
+    fn drop(&mut self) {
+        self.replica.close();
+        self.replica.state.send_modify(|state| (state.rows, state.next_tree) = (None, None));
+        self.replica.logs.lock().remove_through(u64::MAX);
+        self.rows.iter().for_each(|rows| rows.close());
+    }
+}
