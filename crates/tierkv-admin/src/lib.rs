@@ -1,4 +1,4 @@
-//! Operator tools that work on the object store alone: `verify`, `inspect` and `repair`.
+//! Operator tools on the object store. Only `snapshot` and `restore` also need the [`Owners`].
 //!
 //! An outage is always an error of the tool, never a finding: only a confirmed checksum failure or
 //! a missing object counts as damage.
@@ -12,24 +12,37 @@ mod finding;
 mod initial_run;
 mod inspect;
 mod manifests;
+mod owners;
 mod repair;
+mod restore;
+mod snapshots;
 mod streams;
 mod verify;
 
+use std::sync::Arc;
+
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
+use tierkv_cache::{DiskCache, MetadataCache};
 use tierkv_format::envelope::Envelope;
 use tierkv_format::id::list_segment_prefixes;
 use tierkv_format::ledger::LedgerKey;
 use tierkv_format::{ClusterRecord, NamespaceId, SegmentId, SegmentInfo};
-use tierkv_runtime::Env;
+use tierkv_runtime::{Env, MemoryPool};
 use tierkv_store::{Download, Object, Priority, Store, StoreError};
+use tierkv_tree::{TreeConfig, TreeContext};
 
 pub use cluster_record::store_record_copies;
 pub use finding::{Finding, ObjectKind, Problem};
 pub use inspect::format_outline;
+pub use owners::Owners;
 pub use repair::{RepairOptions, RepairPlan};
+pub use restore::{KeyOutcome, RestoreOptions, RestoreSummary};
+pub use snapshots::SnapshotInfo;
 pub use verify::VerifyReport;
+
+const METADATA_CACHE_BYTES: usize = 64 << 20;
+const COMPACTION_MEMORY_BYTES: usize = 1 << 30;
 
 /// Downloads a segment or an enveloped object; see [`Store::get_uploaded_object`].
 async fn download_object(store: &Store, key: &str) -> Result<Download, StoreError> {
@@ -65,6 +78,21 @@ impl Admin {
     pub async fn open(env: Env, store: Store) -> Result<Self> {
         let cluster_record = cluster_record::recover_record(&store).await?;
         Ok(Self { env, store, cluster_record, ledger_key: None })
+    }
+
+    pub fn create_tree_context(&self) -> Arc<TreeContext> {
+        TreeContext::new(
+            self.env.clone(),
+            self.store.clone(),
+            MetadataCache::new(&self.env, METADATA_CACHE_BYTES),
+            DiskCache::disabled(),
+            MemoryPool::new(COMPACTION_MEMORY_BYTES),
+            TreeConfig::default(),
+        )
+    }
+
+    fn get_ledger_key(&self) -> LedgerKey {
+        self.ledger_key.unwrap_or_else(|| LedgerKey::from_secret(&self.cluster_record.secret))
     }
 
     /// Returns the keys of all log and table objects of `namespace`, named or not.

@@ -1,45 +1,69 @@
-//! Writing each namespace's published state to a Parquet file.
+//! Writing the published state of each namespace, or a snapshot, to Parquet files.
 
-use std::path::Path;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use indicatif::ProgressBar;
 use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
 use parquet::file::metadata::KeyValue;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use tierkv_cache::{DiskCache, MetadataCache};
-use tierkv_engine::{LogReader, read_cluster_record};
+use tierkv_engine::{EngineConfig, LogReader, read_cluster_record, retry_read};
+use tierkv_format::ledger::LedgerKey;
 use tierkv_format::{ClusterRecord, NamespaceId, Record};
 use tierkv_runtime::{Env, MemoryPool, TaskClass};
 use tierkv_store::{Priority, Store};
 use tierkv_tree::{TreeConfig, TreeContext};
 
-use crate::export_manifest::{ExportManifest, ExportedFile, INCOMPLETE_MARKER};
-use crate::export_scan::NamespaceScan;
+use crate::export_manifest::{ExportManifest, ExportedFile};
+use crate::export_output::{ExportOutput, FILE_PREFIX, OutputFile};
+use crate::export_scan::{NamespaceScan, ScanState};
 use crate::snapshot_file::{COLLECTIONS_VERSION, VERSION, VERSION_KEY, encode_records};
 
 const NAMESPACE_CONCURRENCY: usize = 8;
 const DATE_RESOLUTION: Duration = Duration::from_secs(1);
 const ROW_GROUP_BYTES: usize = 64 << 20;
 
-/// Exports all namespaces to `output_directory`, and returns the number of keys.
-pub async fn export_cluster(env: Env, store: Store, output_directory: &Path) -> Result<u64> {
-    let ClusterRecord { cluster_id, namespace_count, .. } = read_cluster_record(&store).await?;
-    let (source_time_ms, store_location) =
-        (read_source_time_ms(&store).await?, Some(store.get_location()));
-    let marker = output_directory.join(INCOMPLETE_MARKER);
-    let prepare_directory = || {
-        std::fs::create_dir_all(output_directory)?;
-        ensure!(output_directory.read_dir()?.next().is_none(), "it is not empty");
-        Ok(std::fs::write(&marker, "")?)
-    };
-    prepare_directory()
-        .with_context(|| format!("cannot export to {}", output_directory.display()))?;
+#[derive(Clone, Default)]
+pub struct ExportOptions {
+    /// `None` selects the current state.
+    pub snapshot_id: Option<u64>,
+    pub prefix: Vec<u8>,
+}
 
+#[derive(Clone, Copy, Default)]
+pub struct ExportSummary {
+    pub key_count: u64,
+    /// The keys of the snapshot that are omitted, because they were erased since.
+    pub erased_key_count: u64,
+}
+
+/// Exports all namespaces to `output`. A snapshot needs `ledger_key` if that is kept outside the bucket.
+/// `report_progress` gets the namespace count after each namespace.
+pub async fn export_cluster(
+    env: Env,
+    store: Store,
+    output: ExportOutput,
+    options: ExportOptions,
+    ledger_key: Option<LedgerKey>,
+    mut report_progress: impl FnMut(u16),
+) -> Result<ExportSummary> {
+    let cluster = retry_read(|| read_cluster_record(&store)).await?;
+    let ClusterRecord { cluster_id, namespace_count, .. } = cluster;
+    if options.snapshot_id.is_some() {
+        EngineConfig { ledger_key, ..EngineConfig::default() }.check_ledger_key(&cluster)?;
+    }
+    let ledger_key = ledger_key.unwrap_or_else(|| LedgerKey::from_secret(&cluster.secret));
+    let mut manifest = ExportManifest {
+        cluster_id: format!("{cluster_id:016x}"),
+        store_location: Some(store.get_location()),
+        source_time_ms: read_source_time_ms(&store).await?,
+        files: BTreeMap::new(),
+    };
+    output.start_export().await.context("cannot export to --output")?;
     let metadata_cache = MetadataCache::new(&env, 64 << 20);
     let context = TreeContext::new(
         env.clone(),
@@ -50,36 +74,31 @@ pub async fn export_cluster(env: Env, store: Store, output_directory: &Path) -> 
         TreeConfig::default(),
     );
     let reader = Arc::new(LogReader::for_many_namespaces(&context.store, Priority::Commit));
-    let progress = ProgressBar::new(namespace_count.into());
+    let output = Arc::new(output);
     let start_export = |namespace| {
-        let (context, output_directory) = (context.clone(), output_directory.to_owned());
-        let reader = reader.clone();
+        let (context, reader, output, options) =
+            (context.clone(), reader.clone(), output.clone(), options.clone());
         env.spawn(TaskClass::Background, async move {
-            let name = format!("namespace-{namespace:05}.parquet");
-            let file =
-                export_namespace(&context, &reader, namespace, &output_directory.join(&name))
-                    .await
-                    .with_context(|| format!("cannot export namespace {namespace}"))?;
-            anyhow::Ok((name, file))
+            let directory = output.get_temporary_directory();
+            let scan = NamespaceScan { context, reader, namespace, directory, options, ledger_key };
+            export_namespace(&scan, &output)
+                .await
+                .with_context(|| format!("cannot export namespace {namespace}"))
         })
     };
-    let files = (stream::iter(0..namespace_count)
-        .map(start_export)
-        .buffer_unordered(NAMESPACE_CONCURRENCY))
-    .inspect(|_| progress.inc(1))
-    .try_collect()
-    .await?;
-    progress.finish_and_clear();
-    let manifest = ExportManifest {
-        cluster_id: format!("{cluster_id:016x}"),
-        store_location,
-        source_time_ms,
-        files,
-    };
-    manifest.write_to_directory(output_directory)?;
-    std::fs::remove_file(marker)?;
-    std::fs::File::open(output_directory)?.sync_all()?;
-    Ok(manifest.files.values().map(|file| file.row_count).sum())
+    let mut exports =
+        stream::iter(0..namespace_count).map(start_export).buffer_unordered(NAMESPACE_CONCURRENCY);
+    let mut summary = ExportSummary::default();
+    while let Some((files, state)) = exports.try_next().await? {
+        summary.key_count += files.values().map(|file| file.row_count).sum::<u64>();
+        summary.erased_key_count += state.erased_key_count;
+        let start_ms = state.barrier.map_or(u64::MAX, |barrier| barrier.start_ms);
+        manifest.source_time_ms = manifest.source_time_ms.min(start_ms);
+        manifest.files.extend(files);
+        report_progress(namespace_count);
+    }
+    output.finish_export(manifest.to_bytes()?).await?;
+    Ok(summary)
 }
 
 /// Returns a time that neither this machine's clock nor the store's is behind.
@@ -91,61 +110,82 @@ async fn read_source_time_ms(store: &Store) -> Result<u64> {
 }
 
 async fn export_namespace(
-    context: &Arc<TreeContext>,
-    reader: &LogReader,
+    scan: &NamespaceScan,
+    output: &ExportOutput,
+) -> Result<(BTreeMap<String, ExportedFile>, ScanState)> {
+    let mut writer = NamespaceWriter {
+        output,
+        namespace: scan.namespace,
+        writer: None,
+        row_count: 0,
+        has_collection: false,
+        files: BTreeMap::new(),
+    };
+    writer.write_records(&[]).await?;
+    let state = scan.copy_records(&mut writer).await?;
+    writer.finish_file().await?;
+    writer.files.values_mut().for_each(|file| file.snapshot = Some(state.oldest));
+    Ok((writer.files, state))
+}
+
+/// Writes the files of one namespace.
+pub struct NamespaceWriter<'a> {
+    output: &'a ExportOutput,
     namespace: NamespaceId,
-    path: &Path,
-) -> Result<ExportedFile> {
-    let directory = path.parent().context("it has no directory")?;
-    let properties = WriterProperties::builder()
-        .set_compression(Compression::SNAPPY)
-        .set_statistics_enabled(EnabledStatistics::None);
-    // A temporary file is readable by its owner only.
-    let file = tempfile::NamedTempFile::new_in(directory)?;
-    let file = HashingWriter { file, hasher: blake3::Hasher::new() };
-    let mut writer =
-        ArrowWriter::try_new(file, encode_records(&[])?.schema(), Some(properties.build()))?;
-    let (mut key_count, mut has_collection) = (0, false);
-    let write_records = |records: &[Record]| {
-        writer.write(&encode_records(records)?)?;
+    /// The unfinished file, which the next two fields describe.
+    writer: Option<ArrowWriter<OutputFile>>,
+    row_count: u64,
+    has_collection: bool,
+    files: BTreeMap<String, ExportedFile>,
+}
+
+impl NamespaceWriter<'_> {
+    pub async fn write_records(&mut self, records: &[Record]) -> Result<()> {
+        let batch = encode_records(records)?;
+        let writer = match &mut self.writer {
+            Some(writer) => writer,
+            None => {
+                let properties = WriterProperties::builder()
+                    .set_compression(Compression::SNAPPY)
+                    .set_statistics_enabled(EnabledStatistics::None);
+                self.writer.insert(ArrowWriter::try_new(
+                    self.output.create_file()?,
+                    batch.schema(),
+                    Some(properties.build()),
+                )?)
+            }
+        };
+        writer.write(&batch)?;
         if writer.memory_size() > ROW_GROUP_BYTES {
             writer.flush()?;
         }
-        has_collection |= records.iter().any(|record| record.get_kind().is_collection());
-        key_count += records.len() as u64;
+        self.has_collection |= records.iter().any(|record| record.get_kind().is_collection());
+        self.row_count += records.len() as u64;
+        if writer.bytes_written() + writer.in_progress_size() >= self.output.get_max_file_bytes() {
+            self.finish_file().await?;
+        }
         Ok(())
-    };
-    let snapshot = NamespaceScan { context, reader, namespace, directory }
-        .visit_records(write_records)
-        .await?;
-    let version = if has_collection { COLLECTIONS_VERSION } else { VERSION };
-    writer.append_key_value_metadata(KeyValue::new(VERSION_KEY.into(), version.to_owned()));
-    let HashingWriter { file, hasher } = writer.into_inner()?;
-    file.as_file().sync_all()?;
-    let length = file.persist(path)?.metadata()?.len();
-    Ok(ExportedFile {
-        length,
-        blake3: hasher.finalize().to_string(),
-        row_count: key_count,
-        snapshot: Some(snapshot),
-    })
-}
-
-/// Computes the checksum of the bytes on their way to the disk, so that it covers a faulty disk.
-struct HashingWriter {
-    file: tempfile::NamedTempFile,
-    hasher: blake3::Hasher,
-}
-
-impl std::io::Write for HashingWriter {
-    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
-        let length = self.file.write(bytes)?;
-        self.hasher.update(&bytes[..length]);
-        Ok(length)
     }
 
-    fn flush(&mut self) -> std::io::Result<()> {
-        self.file.flush()
+    async fn finish_file(&mut self) -> Result<()> {
+        let Some(mut writer) = self.writer.take() else { return Ok(()) };
+        let version =
+            if std::mem::take(&mut self.has_collection) { COLLECTIONS_VERSION } else { VERSION };
+        writer.append_key_value_metadata(KeyValue::new(VERSION_KEY.into(), version.to_owned()));
+        let output = writer.into_inner()?;
+        let name = match self.files.len() {
+            0 => format!("{FILE_PREFIX}{:05}.parquet", self.namespace),
+            index => format!("{FILE_PREFIX}{:05}-{index:06}.parquet", self.namespace),
+        };
+        let file = ExportedFile {
+            length: output.hasher.count(),
+            blake3: output.hasher.finalize().to_string(),
+            row_count: std::mem::take(&mut self.row_count),
+            snapshot: None,
+        };
+        self.output.save_file(&name, output).await?;
+        self.files.insert(name, file);
+        Ok(())
     }
 }
 

@@ -7,8 +7,6 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use crate::durable_file::write_durably;
-
 /// Parquet readers skip names that start with an underscore.
 pub const MANIFEST_NAME: &str = "_manifest.tierkv.json";
 /// Exists until the manifest does, so that a partial export is not taken for one of tierkv 0.1.0.
@@ -59,11 +57,10 @@ pub fn compute_checksum(path: &Path) -> Result<String> {
 }
 
 impl ExportManifest {
-    pub fn write_to_directory(&self, directory: &Path) -> Result<()> {
+    pub fn to_bytes(&self) -> Result<Vec<u8>> {
         let export = serde_json::value::to_raw_value(self)?;
         let blake3 = blake3::hash(export.get().as_bytes()).to_string();
-        let bytes = serde_json::to_vec(&Envelope { version: VERSION, blake3, export })?;
-        write_durably(&directory.join(MANIFEST_NAME), &bytes)
+        Ok(serde_json::to_vec(&Envelope { version: VERSION, blake3, export })?)
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {

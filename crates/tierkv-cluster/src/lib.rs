@@ -57,7 +57,7 @@ pub use lost_watches::LostWatches;
 pub use membership::{
     ExitPolicy, Incarnation, LinkIdentity, LinkPeer, LinkSupport, NodeState, UpgradeError,
     ensure_no_node_runs, forget_all_processes, forget_former_caches, forget_former_processes,
-    forget_node, upgrade_cluster, wait_for_settings,
+    forget_node, list_node_addresses, upgrade_cluster, wait_for_settings,
 };
 pub use statistics::ClusterStatistics;
 pub use status::{ClusterStatus, NamespaceStatus, NodeInfo, SlotRange, Topology};

@@ -185,7 +185,7 @@ impl Engine {
     }
 
     /// Returns each cluster-wide setting with the name of its flag.
-    pub fn list_settings(&self) -> [(&'static str, String); 6] {
+    pub fn list_settings(&self) -> [(&'static str, String); 7] {
         self.revision.list_values()
     }
 

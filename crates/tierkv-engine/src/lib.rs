@@ -42,7 +42,10 @@ mod scan;
 mod settings;
 mod shared_reads;
 mod snapshot;
+mod snapshots;
 mod statistics;
+mod store_retries;
+mod stored_snapshot;
 mod stream;
 mod swap_requests;
 mod takeover;
@@ -63,7 +66,7 @@ pub use following_logs::{FollowingLogs, parse_following_log_name};
 pub use foreign_cache::ForeignCache;
 pub use ingest::{
     BuildSummary, CommitProgress, CommitRequest, IngestBuilder, IngestError, IngestState,
-    IngestTarget,
+    IngestTarget, limit_uploads,
 };
 pub use ledger::{
     ErasureState, Source, SourceError, add_log_expiry_entries, set_published_entry_times,
@@ -81,10 +84,13 @@ pub use recovery::{EpochAllocator, rebuild_provisional_runs};
 pub use replica::{
     FeedEndpoint, FeedMessage, FeedPublisher, FeedQueue, FeedSubscriber, Replica, TreeVersion,
 };
-pub use scan::{ScanResult, StoredSnapshot};
+pub use scan::ScanResult;
 pub use settings::ClusterSettings;
 pub use snapshot::{LoadedRead, Snapshot};
+pub use snapshots::{BarrierReader, MAX_MANUAL_SNAPSHOT_COUNT, SnapshotSchedule, check_restorable};
 pub use statistics::{EngineStatistics, NamespaceStatistics};
+pub use store_retries::{is_transient, retry_read};
+pub use stored_snapshot::StoredSnapshot;
 pub use stream::{StreamTail, TakeoverAnnouncement};
 pub use takeover::{Activation, Claim, PublishedActivation};
 pub use tierkv_tree::{WarmUpOutcome, WarmUpRole, WarmUpStatistics};

@@ -8,6 +8,8 @@ use tierkv_format::{ClusterRecord, FeatureSet, KeyPrefixes, StoredSettings};
 use tierkv_store::MAX_REQUEST_LIFETIME;
 use tokio::sync::watch;
 
+use crate::snapshots::SnapshotSchedule;
+
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// The settings on which promises depend. All nodes of a cluster use the same values.
@@ -18,6 +20,7 @@ pub struct ClusterSettings {
     pub max_clock_skew: Duration,
     pub ledger_retention: Duration,
     pub erase_block: Duration,
+    pub snapshots: SnapshotSchedule,
 }
 
 impl Default for ClusterSettings {
@@ -28,6 +31,7 @@ impl Default for ClusterSettings {
             max_clock_skew: Duration::from_millis(500),
             ledger_retention: 400 * DAY,
             erase_block: 7 * DAY,
+            snapshots: SnapshotSchedule::default(),
         }
     }
 }
@@ -46,11 +50,15 @@ impl ClusterSettings {
             max_clock_skew: select(stored.max_clock_skew_ms, self.max_clock_skew),
             ledger_retention: select(stored.ledger_retention_ms, self.ledger_retention),
             erase_block: select(stored.erase_block_ms, self.erase_block),
+            snapshots: stored
+                .snapshots
+                .as_ref()
+                .map_or(self.snapshots, SnapshotSchedule::from_stored),
         }
     }
 
     /// Returns the flag name and the value of each setting, separated by a space.
-    pub fn list_stored_values(stored: &StoredSettings) -> [String; 6] {
+    pub fn list_stored_values(stored: &StoredSettings) -> [String; 7] {
         let erase_prefixes = stored.erase_prefixes.clone().unwrap_or_default();
         let values = Self::default().apply_stored(stored).list_values(&erase_prefixes);
         values.map(|(name, value)| match &*value {
@@ -60,7 +68,7 @@ impl ClusterSettings {
     }
 
     /// Returns each setting with the name of its flag.
-    fn list_values(&self, erase_prefixes: &KeyPrefixes) -> [(&'static str, String); 6] {
+    fn list_values(&self, erase_prefixes: &KeyPrefixes) -> [(&'static str, String); 7] {
         let format_duration = |duration| match duration {
             Self::FOREVER => "forever".to_owned(),
             _ => humantime::format_duration(duration).to_string(),
@@ -72,6 +80,7 @@ impl ClusterSettings {
             ("ledger-retention", format_duration(self.ledger_retention)),
             ("erase-block", format_duration(self.erase_block)),
             ("erase-prefixes", erase_prefixes.prefixes.join(",")),
+            ("snapshots", self.snapshots.to_string()),
         ]
     }
 
@@ -88,6 +97,10 @@ impl ClusterSettings {
             true => self.get_max_upload_delay() / 2 + MAX_REQUEST_LIFETIME,
             false => self.get_max_upload_delay(),
         }
+    }
+
+    pub(crate) fn get_erasure_check_interval(&self) -> Duration {
+        (self.erasure_deadline / 64).clamp(Duration::from_millis(50), Duration::from_secs(60))
     }
 
     /// Returns how long compaction keeps expired data at least.
@@ -156,7 +169,7 @@ impl CurrentRevision {
             && self.erase_prefixes.read().prefixes.iter().any(is_match)
     }
 
-    pub fn list_values(&self) -> [(&'static str, String); 6] {
+    pub fn list_values(&self) -> [(&'static str, String); 7] {
         self.get_settings().list_values(&self.erase_prefixes.read())
     }
 

@@ -122,6 +122,8 @@ define_statistics! {
         log_segment_count: u64 => Gauge.with_name("log_segments"),
         /// The sorted runs of the tree.
         run_count: u64 => Gauge.with_name("runs"),
+        /// The snapshots that the namespace keeps.
+        snapshot_count: u64 => Gauge.with_name("snapshots"),
         /// The table segments of all runs.
         table_segment_count: u64 => Gauge.with_name("table_segments"),
         /// The stored size of all runs.
@@ -176,6 +178,7 @@ impl Namespace {
             log_segment_count: manifest.logs.len() as u64
                 + self.progress.get_visible_batch().saturating_sub(manifest.last_batch),
             run_count: manifest.tree.runs.len() as u64,
+            snapshot_count: manifest.tree.barriers.len() as u64,
             table_segment_count: parts().map(|part| u64::from(part.segment_count)).sum(),
             table_bytes: parts().map(|part| part.byte_count).sum(),
             estimated_key_count,

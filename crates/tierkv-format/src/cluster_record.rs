@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 
+use crate::barrier::StoredSchedule;
 use crate::envelope::Envelope;
 use crate::error::FormatError;
 use crate::features::{Feature, FeatureSet};
@@ -59,6 +60,8 @@ pub struct StoredSettings {
     pub erase_block_ms: Option<u64>,
     #[prost(message, optional, tag = "42")]
     pub erase_prefixes: Option<KeyPrefixes>,
+    #[prost(message, optional, tag = "43")]
+    pub snapshots: Option<StoredSchedule>,
 }
 
 /// A set of key prefixes, in order.
@@ -84,6 +87,7 @@ impl StoredSettings {
             ledger_retention_ms: self.ledger_retention_ms.or(other.ledger_retention_ms),
             erase_block_ms: self.erase_block_ms.or(other.erase_block_ms),
             erase_prefixes: self.erase_prefixes.as_ref().or(other.erase_prefixes.as_ref()).cloned(),
+            snapshots: self.snapshots.as_ref().or(other.snapshots.as_ref()).cloned(),
         }
     }
 
@@ -101,6 +105,7 @@ impl StoredSettings {
             erase_block_ms: self.erase_block_ms.max(other.erase_block_ms),
             erase_prefixes: prefix_sets
                 .reduce(|left, right| left.prefixes.into_iter().chain(right.prefixes).collect()),
+            ..self.or(other)
         }
     }
 }

@@ -25,6 +25,8 @@ pub enum Feature {
     Collections = 7,
     /// The manifest lists the open migrations, during which other imports are refused.
     OpenMigrations = 8,
+    /// The tree lists barriers, which no merge crosses.
+    Snapshots = 9,
     /// Every node runs Lua scripts, and the bucket holds those of `SCRIPT LOAD`.
     Scripts = 10,
     /// Owners send their batches to standbys. Nothing stored changes.
@@ -43,6 +45,7 @@ impl Feature {
         Self::EraseBlocks,
         Self::Collections,
         Self::OpenMigrations,
+        Self::Snapshots,
         Self::Scripts,
         Self::ReplicaFeed,
     ];

@@ -38,6 +38,12 @@ pub struct IngestInfo {
     /// The entries of ERASE drop nothing. A writer that omits it only makes more entries apply.
     #[prost(bool, tag = "21")]
     pub restores_erased: bool,
+    /// For a restore, the batch of its snapshot. Exactly the ledger entries after it apply (K6).
+    #[prost(uint64, optional, tag = "22")]
+    pub snapshot_batch: Option<u64>,
+    /// Every write before this time is below the barrier. Release 0.2.0 omits it.
+    #[prost(uint64, tag = "23")]
+    pub flush_start_ms: u64,
 }
 
 impl IngestInfo {

@@ -2,10 +2,12 @@
 
 #![forbid(unsafe_code)]
 
+pub mod barrier;
 pub mod checksum;
 pub mod cluster_record;
 pub mod collection;
 pub mod edit;
+pub mod element;
 pub mod envelope;
 pub mod erase_index;
 pub mod error;
@@ -29,6 +31,7 @@ pub mod stream;
 pub mod string_editor;
 pub mod tree_manifest;
 
+pub use barrier::Barrier;
 pub use checksum::compute_checksum;
 pub use cluster_record::{ClusterRecord, KeyPrefixes, SettingsRevision, StoredSettings};
 pub use error::FormatError;

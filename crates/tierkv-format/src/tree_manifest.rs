@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 
 use serde::Serialize;
 
+use crate::barrier::Barrier;
 use crate::heat_summary::HeatInfo;
 use crate::id::{SegmentId, SegmentKind};
 use crate::ingest::IngestInfo;
@@ -30,6 +31,9 @@ pub struct TreeManifest {
     /// The jobs of the latest committed ingests, newest first.
     #[prost(fixed64, repeated, tag = "5")]
     pub committed_job_ids: Vec<u64>,
+    /// Oldest first.
+    #[prost(message, repeated, tag = "6")]
+    pub barriers: Vec<Barrier>,
     #[prost(message, optional, tag = "30")]
     pub unrecorded_expiry: Option<UnrecordedExpiry>,
 }

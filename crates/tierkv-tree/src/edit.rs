@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use tierkv_format::heat_summary::HeatInfo;
 use tierkv_format::ledger::UnrecordedExpiry;
-use tierkv_format::{DamageInfo, Position, SegmentId};
+use tierkv_format::{Barrier, DamageInfo, Position, SegmentId};
 
 use crate::error::EditConflict;
 use crate::heat::HeatPurge;
@@ -36,6 +36,8 @@ pub(crate) enum Change {
     PurgeHeat(HeatPurge),
     AddUnrecordedExpiry(UnrecordedExpiry),
     Ingest(IngestChange),
+    AddBarrier(Barrier),
+    RemoveBarrier(u64),
     /// Changes nothing. It shows [`Tree::wait_for_steps`] that the step is not published yet.
     StepToken(#[expect(dead_code)] Arc<RangeInclusive<Position>>),
 }
@@ -105,12 +107,22 @@ impl Tree {
                         "an edit replaces the runs at {indexes:?}, which are not adjacent"
                     );
                     tree.runs.splice(indexes[0]..indexes[0] + old.len(), new.iter().cloned());
+                    tree.replace_excluded_runs(old, new);
                 }
                 Change::ReplaceHeat { info, purge_count, removed_ids } => {
                     Arc::make_mut(&mut tree.heat).replace(info, *purge_count, removed_ids)
                 }
                 Change::PurgeHeat(purge) => Arc::make_mut(&mut tree.heat).apply_purge(purge),
                 Change::Ingest(change) => tree.apply_ingest_change(change)?,
+                Change::AddBarrier(barrier) => {
+                    assert!(
+                        tree.runs.iter().all(|run| run.last_batch <= barrier.batch),
+                        "a run is newer than the barrier at batch {}",
+                        barrier.batch
+                    );
+                    tree.barriers.push(barrier.clone());
+                }
+                Change::RemoveBarrier(id) => tree.barriers.retain(|barrier| barrier.id != *id),
                 Change::StepToken(_) => {}
                 Change::AddUnrecordedExpiry(expiry) => {
                     tree.unrecorded_expiry =
@@ -155,6 +167,7 @@ impl Tree {
     /// Discards the data of the ranges of [`Self::get_damage`] that `is_selected` accepts.
     ///
     /// Every key that they make an error reads as absent afterwards, never as an older value.
+    /// The snapshots that would lack those keys end.
     pub fn drop_damage(&self, is_selected: impl Fn(&DamageInfo) -> bool) -> TreeEdit {
         let mut edit = TreeEdit::default();
         for run in
@@ -166,6 +179,7 @@ impl Tree {
             }
             let (old, new) = (vec![run.clone()], vec![Arc::new(new_run)]);
             edit.changes.push(Change::ReplaceRuns { old, new });
+            edit.changes.extend(self.remove_snapshots_of(run));
         }
         edit
     }

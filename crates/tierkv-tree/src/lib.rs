@@ -12,6 +12,8 @@
 
 #![forbid(unsafe_code)]
 
+mod barrier;
+mod batch_lookup;
 mod cache_fill;
 mod compaction;
 mod context;

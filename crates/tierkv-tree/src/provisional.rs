@@ -126,7 +126,8 @@ impl Tree {
         let filters = (logs.iter().filter(|log| !log.damaged.is_empty()))
             .filter_map(|log| Some((log.entry.segment.id, log.entry.digest.clone()?.into())))
             .collect();
-        let (run, added) = self.write_logs(allocator, logs, filters).await?;
+        let (run, added) =
+            self.write_logs(allocator, logs, filters, self.cleared_through_batch).await?;
         let changes = Vec::from_iter(run.map(Arc::new).map(Change::AddRun));
         Ok(TreeEdit { changes, added, ..TreeEdit::default() })
     }
@@ -153,7 +154,8 @@ impl Tree {
                 filters.extend(range.get_filter().map(|filter| (id, filter.clone())));
             }
         }
-        let (new_run, added) = self.write_logs(allocator, logs, filters).await?;
+        let (new_run, added) =
+            self.write_logs(allocator, logs, filters, self.get_discarded_batch(run)).await?;
         // The logs and the filters become orphans.
         let index_ids = run.parts.iter().flat_map(|part| part.list_index_ids());
         let tables = run.list_loaded_segments().map(|segment| segment.id).chain(index_ids);
@@ -168,11 +170,12 @@ impl Tree {
         allocator: Arc<dyn SegmentAllocator>,
         logs: Vec<LogContent>,
         mut filters: BTreeMap<SegmentId, DamageFilter>,
+        cleared_through_batch: Option<u64>,
     ) -> Result<(Option<Run>, Vec<SegmentId>), ReadError> {
         filters.retain(|id, _| !is_log_id_shared(logs.iter().map(|log| &log.entry), *id));
         let (tree, uploader) = (self.clone(), Uploader::for_flush(self.source.clone(), allocator));
         let task = async move {
-            let mut input = merge_logs(&logs, &filters, tree.cleared_through_batch);
+            let mut input = merge_logs(&logs, &filters, cleared_through_batch);
             let upload = async |(id, filter): (SegmentId, DamageFilter)| {
                 uploader.upload_object(filter.to_bytes()).await.map(|object| (id, object))
             };

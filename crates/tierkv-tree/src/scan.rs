@@ -1,6 +1,7 @@
 //! Iteration in record order. It reads from the store, and adds no rows to the caches.
 
 use futures::future::try_join_all;
+use tierkv_format::key::is_request;
 use tierkv_format::{Position, Record};
 use tokio::time::Instant;
 
@@ -14,7 +15,7 @@ use crate::tree::Tree;
 #[derive(Debug)]
 pub struct ScanPage {
     /// The newest version of every key from the cursor up to `next`, expired ones included, without
-    /// tombstones and request records.
+    /// request records. Only [`Tree::scan_in_background`] includes tombstones.
     pub records: Vec<Record>,
     /// The cursor of the next page, or `None` after the last one.
     pub next: Option<Position>,
@@ -60,7 +61,9 @@ impl Tree {
         let mut page = ScanPage { records: Vec::new(), next: last.checked_add(1) };
         while merger.advance().await? {
             let record = merger.get_record();
-            if record.get_kind().is_value() && merger.get_status() == Status::Current {
+            let is_listed = record.get_kind().is_value()
+                || (access.deadline.is_none() && !is_request(record.get_position()));
+            if is_listed && merger.get_status() == Status::Current {
                 page.records.push(record.to_record());
             }
         }

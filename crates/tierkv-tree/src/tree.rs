@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use tierkv_format::ledger::UnrecordedExpiry;
 use tierkv_format::{
-    DamageInfo, IngestInfo, NamespaceId, ObjectInfo, Retention, SegmentId, SegmentInfo,
+    Barrier, DamageInfo, IngestInfo, NamespaceId, ObjectInfo, Retention, SegmentId, SegmentInfo,
     TreeManifest,
 };
 
@@ -33,6 +33,7 @@ pub struct Tree {
     pub(crate) heat: Arc<HeatSummaries>,
     pub(crate) ingest: Option<IngestInfo>,
     pub(crate) committed_job_ids: Vec<u64>,
+    pub(crate) barriers: Vec<Barrier>,
     pub(crate) unrecorded_expiry: Option<UnrecordedExpiry>,
 }
 
@@ -53,6 +54,7 @@ impl Tree {
             heat: Arc::new(HeatSummaries::new(manifest.heat_summaries)),
             ingest: manifest.ingest,
             committed_job_ids: manifest.committed_job_ids,
+            barriers: manifest.barriers,
             unrecorded_expiry: manifest.unrecorded_expiry,
         })
     }
@@ -93,6 +95,7 @@ impl Tree {
             heat_summaries: self.heat.infos.clone(),
             ingest: self.ingest,
             committed_job_ids: self.committed_job_ids.clone(),
+            barriers: self.barriers.clone(),
             unrecorded_expiry: self.unrecorded_expiry,
         }
     }
@@ -145,16 +148,17 @@ impl Tree {
 
     /// Returns false only if no object holds a shadowed version, a tombstone, expired or cleared
     /// data, or a reply that `retention` strips. It stays true while [`Self::get_damage`] is not
-    /// empty, because the damaged objects are kept.
+    /// empty, because the damaged objects are kept. It ignores the runs above a barrier.
     pub fn needs_erasure(&self, retention: Retention) -> bool {
         let has_garbage = |run: &Arc<Run>| {
             let summary = run.get_summary();
             !run.damage.is_empty()
                 || summary.tombstone_count > 0
                 || summary.has_expired_data(retention)
-                || (self.is_cleared(run) && summary.record_count > summary.request_count)
+                || (self.discards_rows(run) && summary.record_count > summary.request_count)
         };
-        self.runs.len() > 1 || self.runs.iter().any(has_garbage)
+        let runs = self.get_base_runs();
+        runs.len() > 1 || runs.iter().any(has_garbage)
     }
 
     /// Counts a key once for each run that holds a version of it, and assumes that each tombstone

@@ -214,6 +214,11 @@ pub fn list_cases() -> Vec<Case> {
         crate::erase_blocks::DEFECTS,
     ));
     cases.extend(list_small_cases("receipts", crate::receipts::Receipts, crate::receipts::DEFECTS));
+    cases.extend(list_small_cases(
+        "snapshots",
+        crate::snapshots::Snapshots,
+        crate::snapshots::DEFECTS,
+    ));
     cases.extend(list_small_cases("runs", runs::Runs, {
         use runs::Defect::*;
         &[

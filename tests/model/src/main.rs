@@ -31,6 +31,7 @@ mod receipts;
 mod repair;
 mod requests;
 mod runs;
+mod snapshots;
 mod streams;
 mod tracked_imports;
 mod validated_time;

@@ -77,6 +77,11 @@ impl Backend for BuilderBackend {
     }
 }
 
+pub(crate) fn create_tool_store(world: &World, client: MemoryBackend) -> Store {
+    let backend = BuilderBackend { client, monitor: world.monitor.clone() };
+    Store::new(world.env.clone(), Arc::new(backend), world.parameters.node.store.clone())
+}
+
 /// What happens to a key, apart from its ingest.
 #[derive(Clone, Copy, PartialEq)]
 enum Operation {
@@ -261,9 +266,7 @@ impl IngestClient {
         let (mut client, env, config) = (Client::new(world), &world.env, &world.parameters.node);
         client.timeout = client.random.draw_duration(300, 3000);
         let link = &world.machines[client.random.draw(0..world.machines.len())].link;
-        let backend =
-            BuilderBackend { client: link.client.clone(), monitor: world.monitor.clone() };
-        let store = Store::new(env.clone(), Arc::new(backend), config.store.clone());
+        let store = create_tool_store(world, link.client.clone());
         let (cache, memory) = (MetadataCache::new(env, 0), MemoryPool::new(1 << 30));
         let context = TreeContext::new(
             env.clone(),

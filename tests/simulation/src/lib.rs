@@ -25,7 +25,9 @@ pub mod request;
 pub mod request_path;
 pub mod resp;
 pub mod scheduler;
+pub mod snapshots;
 mod stream_monitor;
+pub mod tools;
 mod trace;
 mod watches;
 pub mod workload;
@@ -164,6 +166,8 @@ pub async fn run_random_scenario(world: Arc<World>) {
         .then(|| world.spawn(import::ImportClient::new(&world).run_until_stopped(stop.clone())));
     let ingest_client = (parameters.has_ingests)
         .then(|| world.spawn(ingest::IngestClient::new(&world).run_until_stopped(stop.clone())));
+    let snapshot_client = (parameters.has_snapshots)
+        .then(|| world.spawn(snapshots::run_rounds(world.clone(), stop.clone())));
     let copy_bucket = async {
         if parameters.epilogue != Epilogue::RestoreBucket {
             return Vec::new();
@@ -179,6 +183,7 @@ pub async fn run_random_scenario(world: Arc<World>) {
     let markers = futures::future::OptionFuture::from(marker_client).await;
     futures::future::OptionFuture::from(import_client).await;
     futures::future::OptionFuture::from(ingest_client).await;
+    futures::future::OptionFuture::from(snapshot_client).await;
     let mut collections =
         futures::future::OptionFuture::from(collection_clients).await.unwrap_or_default();
     collections::check_histories(&world, &mut collections).await;

@@ -44,6 +44,9 @@ struct Arguments {
     /// Adds clients of sorted sets, sets, lists and wide hashes.
     #[arg(long)]
     collections: bool,
+    /// Adds scheduled snapshots, and a client that takes, exports and restores snapshots.
+    #[arg(long)]
+    snapshots: bool,
     /// The same, with Lua scripts and HyperLogLogs.
     #[arg(long)]
     scripts: bool,
@@ -100,6 +103,9 @@ fn main() -> ExitCode {
         parameters.has_ingests |= arguments.ingests;
         if arguments.erase_blocks {
             parameters = parameters.with_erase_blocks(seed);
+        }
+        if arguments.snapshots {
+            parameters = parameters.with_snapshots();
         }
         if arguments.scripts {
             parameters = parameters.with_scripts();

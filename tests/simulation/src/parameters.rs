@@ -68,6 +68,7 @@ pub struct Parameters {
     pub has_markers: bool,
     pub has_ingests: bool,
     pub has_collections: bool,
+    pub has_snapshots: bool,
     pub has_scripts: bool,
     /// Whether the clients and the faults wait for the replicas to start.
     pub has_replicas: bool,
@@ -127,6 +128,7 @@ impl Parameters {
             has_markers: false,
             has_ingests: false,
             has_collections: false,
+            has_snapshots: false,
             has_scripts: false,
             has_replicas: false,
             fault_kinds: Vec::new(),
@@ -229,6 +231,17 @@ impl Parameters {
     pub fn with_collections(mut self) -> Self {
         self.node.server.allow_flush = false;
         Self { has_collections: true, ..self }
+    }
+
+    /// Adds a snapshot schedule, and a client that takes, exports and restores snapshots.
+    pub fn with_snapshots(mut self) -> Self {
+        self.node.server.allow_flush = false;
+        self.node.engine.default_settings.snapshots = "1s:2s,3s:6s".parse().expect("it is valid");
+        Self {
+            has_snapshots: true,
+            fault_duration: self.fault_duration.max(Duration::from_secs(6)),
+            ..self
+        }
     }
 
     /// Like [`Self::with_collections`], and those clients also use Lua scripts and HyperLogLogs.

@@ -7,25 +7,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tierkv_cache::{DiskCache, MetadataCache};
 use tierkv_engine::{
     EpochAllocator, MAX_CLOCK_LEAD_MS, add_log_expiry_entries, read_logs, rebuild_provisional_runs,
     set_published_entry_times,
 };
-use tierkv_format::ledger::{CommitTime, LedgerInfo, LedgerKey};
+use tierkv_format::ledger::{CommitTime, LedgerInfo};
 use tierkv_format::{Manifest, NamespaceId, SegmentId, StreamId};
-use tierkv_runtime::MemoryPool;
 use tierkv_store::{Priority, STORE_CLOCK_TOLERANCE_MS};
-use tierkv_tree::{FlushInput, LedgerContext, Tree, TreeConfig, TreeContext};
+use tierkv_tree::{FlushInput, LedgerContext, Tree};
 
 use super::loss_check::RETRY_ADVICE;
 use super::unnamed_streams::add_attachments;
 use super::{NamespacePlan, RepairOptions, RepairPlan};
 use crate::finding::{ObjectKind, Problem};
 use crate::{Admin, store_record_copies};
-
-const METADATA_CACHE_BYTES: usize = 64 << 20;
-const COMPACTION_MEMORY_BYTES: usize = 1 << 30;
 
 struct RepairedNamespace {
     /// Its manifest records damage that is not dropped.
@@ -160,19 +155,7 @@ impl Admin {
     }
 
     pub(super) fn open_tree(&self, namespace: NamespaceId, manifest: &Manifest) -> Arc<Tree> {
-        let context = TreeContext::new(
-            self.env.clone(),
-            self.store.clone(),
-            MetadataCache::new(&self.env, METADATA_CACHE_BYTES),
-            DiskCache::disabled(),
-            MemoryPool::new(COMPACTION_MEMORY_BYTES),
-            TreeConfig::default(),
-        );
-        Tree::open(context, namespace, manifest.tree.clone())
-    }
-
-    fn get_ledger_key(&self) -> LedgerKey {
-        self.ledger_key.unwrap_or_else(|| LedgerKey::from_secret(&self.cluster_record.secret))
+        Tree::open(self.create_tree_context(), namespace, manifest.tree.clone())
     }
 
     /// Fails if `plan` turns logs into a run without the key for their ledger entries (L7).

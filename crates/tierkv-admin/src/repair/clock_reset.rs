@@ -75,7 +75,10 @@ impl Admin {
             ..Retention::default()
         };
         let mut tree = self.open_tree(namespace, manifest);
-        // Its barrier would keep the merge from including all runs.
+        // A barrier would keep the merge from including all runs.
+        tree = tree.apply(&TreeEdit::remove_barriers(
+            tree.get_barriers().iter().map(|barrier| barrier.id),
+        ))?;
         if let Some(ingest) = tree.get_open_ingest() {
             tree = tree.apply(&TreeEdit::abort_ingest(ingest.id))?;
         }

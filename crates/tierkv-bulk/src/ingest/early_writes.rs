@@ -9,7 +9,7 @@ use redis::{Connection, FromRedisValue};
 use tierkv_format::{NamespaceId, Position};
 
 use super::owners::{STALL_TIMEOUT, create_command};
-use super::{CONCURRENT_REQUEST_COUNT, OpenIngests, OwnerClient, run_in_parallel};
+use super::{CONCURRENT_REQUEST_COUNT, OwnerClient, run_in_parallel};
 use crate::slot_owners::is_transient;
 
 /// The fastest of these replies determines the error of the start time.
@@ -38,16 +38,16 @@ fn fetch_start_us(
 
 impl OwnerClient<'_> {
     /// Returns the positions of the keys that were written from `start_time` on, and that the rows
-    /// of `ingests` would replace.
+    /// of `ingest_ids` would replace.
     pub fn fetch_early_writes(
         &self,
-        ingests: &OpenIngests,
+        ingest_ids: &BTreeMap<NamespaceId, u64>,
         start_time: Instant,
     ) -> Result<BTreeSet<Position>> {
         let mut groups = BTreeMap::<_, Vec<_>>::new();
-        for (namespace, ingest) in ingests {
+        for (namespace, ingest_id) in ingest_ids {
             let address = self.owners.get_owner(self.get_first_slot(*namespace));
-            groups.entry(address).or_default().push((*namespace, ingest.id));
+            groups.entry(address).or_default().push((*namespace, *ingest_id));
         }
         let positions = Mutex::new(BTreeSet::new());
         run_in_parallel(groups.into_values(), CONCURRENT_REQUEST_COUNT, |group, _| {

@@ -16,6 +16,7 @@ use anyhow::{Context, Result, bail};
 use tierkv_cache::{DiskCache, MetadataCache};
 use tierkv_engine::{
     BuildSummary, CommitRequest, IngestBuilder, IngestError, IngestState, IngestTarget, Source,
+    limit_uploads,
 };
 use tierkv_format::ledger::LedgerKey;
 use tierkv_format::{ClusterRecord, Expiry, NamespaceId};
@@ -136,12 +137,7 @@ impl IngestJob<'_> {
         })?;
         let ingests = ingests.into_inner().expect("no thread panics");
         if let Some(expiry_time) = ingests.values().map(|ingest| ingest.expiry_time).min() {
-            let expiry_ms = begin_times.1 + (expiry_time - begin_times.0).as_millis() as u64;
-            let env = self.env.clone();
-            // After a pause, a retry can run before a timeout does. Only the wall clock counts a suspension.
-            self.store.set_upload_gate(move || {
-                Instant::now() < expiry_time && env.get_unix_ms() < expiry_ms
-            });
+            limit_uploads(&self.env, &self.store, begin_times, expiry_time);
         }
         Ok(committed_count.into_inner())
     }

@@ -64,18 +64,26 @@ impl<'a> OwnerClient<'a> {
     pub(super) fn commit_ingest(
         &self,
         namespace: NamespaceId,
-        CommitRequest { job_id, index, included_batch }: CommitRequest,
+        request: CommitRequest,
     ) -> Result<()> {
-        let numbers = [job_id, index.id.epoch, index.id.random, index.length, index.checksum];
-        let mut command = create_command("COMMIT", namespace, &numbers);
-        match &*self.send_step(namespace, command.arg(included_batch))?.0 {
+        match &*self.send_numbers("COMMIT", namespace, &request.list_arguments())?.0 {
             "committed" => Ok(()),
             state => bail!("the reply to TIERKV INGEST COMMIT has the unknown state {state:?}"),
         }
     }
 
     pub(super) fn abort_ingest(&self, namespace: NamespaceId, ingest_id: u64) -> Result<()> {
-        self.send_step(namespace, &create_command("ABORT", namespace, &[ingest_id])).map(drop)
+        self.send_numbers("ABORT", namespace, &[ingest_id]).map(drop)
+    }
+
+    /// Repeats `step` with the arguments `numbers` until its state is final.
+    pub fn send_numbers(
+        &self,
+        step: &str,
+        namespace: NamespaceId,
+        numbers: &[u64],
+    ) -> Result<Reply> {
+        self.send_step(namespace, &create_command(step, namespace, numbers))
     }
 
     /// Repeats `command` until its state is final.

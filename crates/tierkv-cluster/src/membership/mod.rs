@@ -57,7 +57,7 @@ pub(crate) use self::registry::get_registration_key;
 pub(crate) use self::saved_settings::SavedSettings;
 pub(crate) use self::state::Membership;
 pub use self::stop_check::ensure_no_node_runs;
-pub use self::upgrade::{UpgradeError, upgrade_cluster, wait_for_settings};
+pub use self::upgrade::{UpgradeError, list_node_addresses, upgrade_cluster, wait_for_settings};
 pub(crate) use self::upgrade::{
     refresh_cluster_record, store_requested_settings, watch_cluster_record,
 };

@@ -109,6 +109,13 @@ async fn wait_for_adoption(
     namespaces.try_for_each_concurrent(READ_CONCURRENCY, wait).await
 }
 
+/// Returns the direct address of each node that may be running.
+pub async fn list_node_addresses(store: &Store) -> Result<Vec<String>, ClusterError> {
+    let registrations = read_registrations(store).await?;
+    let members = registrations.iter().filter_map(|(_, registration)| registration.get_member());
+    Ok(members.filter(|each| !each.is_terminated()).map(|each| each.address.clone()).collect())
+}
+
 /// Returns each registered node's ID and registration.
 async fn read_registrations(store: &Store) -> Result<Vec<(String, Registration)>, ClusterError> {
     let node_ids = registry::list_node_ids(store).await?;
@@ -160,7 +167,7 @@ fn restrict_to_defaults(requested: &StoredSettings) -> StoredSettings {
             defaults.ledger_retention,
         ),
         erase_block_ms: get_default_ms(requested.erase_block_ms, defaults.erase_block),
-        erase_prefixes: None,
+        ..StoredSettings::default()
     })
 }
 

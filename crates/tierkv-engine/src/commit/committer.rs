@@ -6,7 +6,7 @@ use futures::FutureExt;
 use futures::future::{join_all, try_join};
 use tierkv_format::manifest::ErasureProgress;
 use tierkv_format::{
-    Attachment, IngestInfo, LogEntry, Manifest, NamedProcess, SegmentId, StreamId,
+    Attachment, Barrier, IngestInfo, LogEntry, Manifest, NamedProcess, SegmentId, StreamId,
 };
 use tierkv_runtime::TaskClass;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
@@ -24,6 +24,7 @@ use crate::maintenance::UploadScope;
 use crate::manifest::{Head, swap_manifest_in};
 use crate::namespace::Namespace;
 use crate::published::Published;
+use crate::snapshots::add_barrier;
 
 /// A change to the manifest other than a batch.
 pub(crate) enum Change {
@@ -39,6 +40,8 @@ pub(crate) enum Change {
         ingest: IngestInfo,
         cleared_through_batch: Option<u64>,
     },
+    /// The swap sets its batch, and the fields that follow from that.
+    AddBarrier(Barrier),
     Witnesses(Vec<NamedProcess>),
     ErasureProgress(ErasureProgress),
     /// The new `erased_before_ms`, and the streams that hold no log any more.
@@ -323,6 +326,7 @@ fn apply_change(
                 ..*ingest
             }))?;
         }
+        Change::AddBarrier(barrier) => *tree = add_barrier(tree, proposal, barrier)?,
         Change::Witnesses(witnesses) => proposal.set_witnesses(witnesses.clone()),
         Change::ErasureProgress(progress) => proposal.erasure_progress = Some(*progress),
         Change::ErasedBefore(time_ms, empty_streams) => {

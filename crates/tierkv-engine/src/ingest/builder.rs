@@ -6,14 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tierkv_format::collection::CollectionView;
-use tierkv_format::hash::{HashEditor, HashView};
+use tierkv_format::element::{list_elements, replace_elements};
 use tierkv_format::ledger::LedgerKey;
-use tierkv_format::paged::ValueUpdate;
 use tierkv_format::segment::BlockRecords;
-use tierkv_format::{
-    ClusterRecord, Expiry, FormatError, Manifest, NamespaceId, Record, RecordKind, RecordRef,
-};
+use tierkv_format::{ClusterRecord, FormatError, Manifest, NamespaceId, Record, RecordRef};
 use tierkv_runtime::Env;
 use tierkv_runtime::instrument::record_probe;
 use tierkv_store::Store;
@@ -60,7 +56,11 @@ impl IngestTarget {
     }
 
     /// Returns the published manifest, in which the ingest is open.
-    async fn read_manifest(self, store: &Store, env: &Env) -> Result<Arc<Manifest>, IngestError> {
+    pub async fn read_manifest(
+        self,
+        store: &Store,
+        env: &Env,
+    ) -> Result<Arc<Manifest>, IngestError> {
         let (mut backoff, start_time) = (Backoff::new(MAX_RETRY_DELAY), Instant::now());
         let manifest = loop {
             match read_head(store, self.namespace).await {
@@ -81,6 +81,15 @@ impl IngestTarget {
             _ => Err(IngestError::Closed),
         }
     }
+}
+
+/// Makes `store` start no upload after `expiry_time`, on which erasure relies. `begin_times` are
+/// readings of the monotonic clock and the wall clock from before the BEGIN.
+pub fn limit_uploads(env: &Env, store: &Store, begin_times: (Instant, u64), expiry_time: Instant) {
+    let (env, expiry_ms) =
+        (env.clone(), begin_times.1 + (expiry_time - begin_times.0).as_millis() as u64);
+    // After a pause, a retry can run before a timeout does. Only the wall clock counts a suspension.
+    store.set_upload_gate(move || Instant::now() < expiry_time && env.get_unix_ms() < expiry_ms);
 }
 
 /// Holds about five segments in memory. After an error it must be discarded.
@@ -154,6 +163,11 @@ impl IngestBuilder {
         Ok(())
     }
 
+    /// Adds a record of a restore, which has applied the ledger itself. No other record may be added.
+    pub async fn add_restored_record(&mut self, record: RecordRef<'_>) -> Result<(), IngestError> {
+        Ok(self.run.add_record(record).await?)
+    }
+
     async fn reload_tree(&mut self) -> Result<(), IngestError> {
         let manifest = self.target.read_manifest(&self.context.store, &self.context.env).await?;
         self.tree = self.tree.open_version(manifest.tree.clone());
@@ -220,14 +234,13 @@ impl IngestBuilder {
                 continue;
             };
             let remainder = remove_fields(record, &fields).map_err(VerifyError::from)?;
-            if remainder.is_some() {
+            if remainder.get_kind().is_value() {
                 self.summary.row_count += 1;
                 self.summary.deleted_field_count += fields.len() as u64;
             } else {
                 self.summary.deleted_row_count += 1;
             }
             // A row without remaining fields still removes those that it lacks.
-            let remainder = remainder.unwrap_or_else(|| Record::new_tombstone(record.get_key()));
             self.run.add_record(remainder.view()).await?;
         }
         Ok(())
@@ -242,27 +255,9 @@ impl IngestBuilder {
     }
 }
 
-/// Returns the hash or collection `record` without `fields`, or `None` if nothing remains.
-fn remove_fields(record: RecordRef<'_>, fields: &[&[u8]]) -> Result<Option<Record>, FormatError> {
-    if record.get_kind().is_collection() {
-        let members = BTreeSet::from_iter(fields.iter().copied());
-        let update = CollectionView::from_record(record)?
-            .filter_members(|_, member| !members.contains(member))?;
-        let ValueUpdate::Encoded { bytes, .. } = update else { return Ok(None) };
-        return Ok(Some(Record::new(
-            record.get_key(),
-            record.get_kind(),
-            record.get_expiry(),
-            &bytes,
-        )));
-    }
-    let mut editor = HashEditor::new(HashView::parse(record.get_value())?, fields.len());
-    for field in fields {
-        editor.update_field(field, |_| None)?;
-    }
-    Ok(editor.finish()?.map(|hash| {
-        let expiry =
-            Expiry { key_ms: record.get_expiry_ms(), earliest_field_ms: hash.earliest_field_ms };
-        Record::new(record.get_key(), RecordKind::Hash, expiry, &hash.bytes)
-    }))
+/// Returns the hash or collection `record` without `fields`, or a tombstone if nothing remains.
+fn remove_fields(record: RecordRef<'_>, fields: &[&[u8]]) -> Result<Record, FormatError> {
+    let (fields, mut elements) = (BTreeSet::from_iter(fields), list_elements(record)?);
+    elements.retain(|element| !fields.contains(&element.name));
+    replace_elements(record, &elements, record.get_expiry_ms())
 }

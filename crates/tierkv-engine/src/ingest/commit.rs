@@ -16,6 +16,7 @@ use crate::error::{EngineError, TreeError};
 use crate::ledger::Source;
 use crate::maintenance::UploadScope;
 use crate::namespace::Namespace;
+use crate::snapshots::check_restorable;
 
 /// How often a segment is read in an outage before the commit fails and loses its progress.
 const MAX_ATTEMPT_COUNT: usize = 8;
@@ -28,6 +29,15 @@ pub struct CommitRequest {
     /// [`Source::last_batch`] and [`Source::branch_id`], if the builder has kept the rows that were
     /// deleted through that batch.
     pub included_batch: Option<(u64, u64)>,
+}
+
+impl CommitRequest {
+    /// Returns the arguments of `TIERKV INGEST COMMIT` that follow the namespace.
+    pub fn list_arguments(self) -> Vec<u64> {
+        let ObjectInfo { id, length, checksum } = self.index;
+        let included = self.included_batch.into_iter().flat_map(<[u64; 2]>::from);
+        [self.job_id, id.epoch, id.random, length, checksum].into_iter().chain(included).collect()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -110,6 +120,9 @@ impl Namespace {
             verifier = self.engine.env.spawn(TaskClass::Background, verification) => verifier?,
         };
         // A repair, a migration or a change of the ledger key since the BEGIN has raised the floor.
+        if let Some(batch) = ingest.snapshot_batch {
+            check_restorable(&self.get_published(), batch)?;
+        }
         if !ingest.accepts_lost_deletes {
             self.ledger.check_complete_since(ingest.cutoff_ms)?;
         }

@@ -16,6 +16,7 @@ use crate::commit::Change;
 use crate::error::EngineError;
 use crate::ledger::Source;
 use crate::namespace::Namespace;
+use crate::snapshots::check_restorable;
 
 /// The namespace clock and `erasure_deadline` can change, so the expiry is computed again this often.
 const MAX_EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -43,6 +44,45 @@ impl Namespace {
         job_id: u64,
         source: Source,
     ) -> Result<IngestState, IngestError> {
+        self.open_ingest(job_id, source, None).await
+    }
+
+    /// Is [`Self::begin_ingest`] for rows of snapshot `snapshot_id`. It ends the ingest of another restore.
+    pub async fn begin_restore(
+        self: &Arc<Self>,
+        job_id: u64,
+        snapshot_id: u64,
+    ) -> Result<IngestState, IngestError> {
+        // A former owner would refuse a snapshot that its successor has taken.
+        self.confirm_by_store(0).await?;
+        let manifest = self.get_published();
+        let barrier = manifest.tree.barriers.iter().find(|barrier| barrier.id == snapshot_id);
+        let mut batch = barrier.ok_or(IngestError::UnknownSnapshot)?.batch;
+        check_restorable(&manifest, batch)?;
+        if is_bug_planted("restore_includes_head_batch") {
+            batch = u64::MAX;
+        }
+        let is_replaced =
+            |open: &IngestInfo| open.snapshot_batch.is_some() && open.job_id != job_id;
+        if let Some(open) = manifest.tree.ingest.filter(is_replaced) {
+            self.abort_ingest(open.id).await?;
+        }
+        // The batch alone selects the entries, so the cutoff is the present time.
+        let skew_ms = self.engine.get_settings().max_clock_skew.as_millis() as u64;
+        let source = Source {
+            time_ms: self.get_time_ms() + skew_ms,
+            last_batch: Some(batch),
+            ..Source::default()
+        };
+        self.open_ingest(job_id, source, Some(batch)).await
+    }
+
+    async fn open_ingest(
+        self: &Arc<Self>,
+        job_id: u64,
+        source: Source,
+        snapshot_batch: Option<u64>,
+    ) -> Result<IngestState, IngestError> {
         if !self.has_feature(Feature::BulkIngest) {
             return Err(IngestError::Disabled);
         }
@@ -55,7 +95,8 @@ impl Namespace {
         self.spawn_task(TaskClass::Control, async move {
             namespace.ledger.add_barrier();
             let ingest_id = IngestInfo::create_id(namespace.engine.env.next_u64());
-            let _ = sender.send(namespace.publish_ingest(ingest_id, job_id, source).await);
+            let _ = sender
+                .send(namespace.publish_ingest(ingest_id, job_id, source, snapshot_batch).await);
             drop(begin_guard);
             let _ = namespace.supervise_ingest(ingest_id).await;
         });
@@ -122,7 +163,9 @@ impl Namespace {
         id: u64,
         job_id: u64,
         source: Source,
+        snapshot_batch: Option<u64>,
     ) -> Result<(), IngestError> {
+        let flush_start_ms = self.get_time_ms();
         let cutoff_ms = self.ledger.get_cutoff_ms(source, self.get_time().latest_ms)?;
         // The swap fails if this differs by then, so the check below covers every earlier FLUSHALL.
         let cleared_through_batch = self.get_published().tree.cleared_through_batch;
@@ -149,6 +192,8 @@ impl Namespace {
             accepts_lost_deletes: source.accepts_lost_deletes,
             lifetime_ms: Some(self.get_ingest_lifetime_ms()),
             restores_erased: source.restore_before_ms.is_some(),
+            snapshot_batch,
+            flush_start_ms,
         };
         Ok(self.publish_change(Change::BeginIngest { ingest, cleared_through_batch }).await?)
     }

@@ -6,7 +6,7 @@ mod commit;
 mod lifecycle;
 mod recent_batches;
 
-pub use builder::{BuildSummary, IngestBuilder, IngestTarget};
+pub use builder::{BuildSummary, IngestBuilder, IngestTarget, limit_uploads};
 pub use commit::{CommitProgress, CommitRequest};
 pub use lifecycle::IngestState;
 use parking_lot::Mutex;
@@ -17,6 +17,7 @@ use tokio::time::Instant;
 
 use crate::error::{EngineError, ReadError, TreeError};
 use crate::ledger::SourceError;
+use crate::snapshots::MAX_MANUAL_SNAPSHOT_COUNT;
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum IngestError {
@@ -29,12 +30,35 @@ pub enum IngestError {
          FLUSHALL, pass its --source-time, or else --undo-flushall"
     )]
     Cleared,
-    #[error("the ingest has expired, or an abort or a FLUSHALL has ended it")]
+    #[error("the ingest has expired, or an abort, a later restore or a FLUSHALL has ended it")]
     Closed,
     #[error("an earlier attempt of this job has committed")]
     AlreadyCommitted,
     #[error("the writes since the start of the import are unknown, because {0} since then")]
     UnknownWrites(&'static str),
+    #[error("snapshots are not enabled in this cluster; run `tierkv upgrade`")]
+    SnapshotsDisabled,
+    #[error(
+        "{MAX_MANUAL_SNAPSHOT_COUNT} manual snapshots exist; run `tierkv snapshot delete` first"
+    )]
+    SnapshotLimit,
+    #[error(
+        "the snapshot has expired, was deleted, or was never taken; see `tierkv snapshot list`"
+    )]
+    UnknownSnapshot,
+    #[error(
+        "a FLUSHALL follows the snapshot; to undo it, export the snapshot and import it with --undo-flushall"
+    )]
+    SnapshotCleared,
+    #[error(
+        "deletes since the snapshot may be unrecorded, because of a repair, a migration, a new ledger key or \
+         ledger_retention; to accept that, export the snapshot and import it with --accept-lost-deletes"
+    )]
+    SnapshotBelowFloor,
+    #[error(
+        "a migration is open, and may have missed deletes; cut it over, or run `tierkv migrate --abort`"
+    )]
+    RestoreBesideMigration,
     /// The records or objects of the ingest break a rule.
     #[error("{0}")]
     Invalid(String),

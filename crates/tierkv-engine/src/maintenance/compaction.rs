@@ -230,7 +230,7 @@ impl Namespace {
     /// Returns until when the due merge of `tree` waits for more runs, and starts `delay` if needed.
     fn delay_merge(&self, tree: &Tree, delay: &mut Option<MergeDelay>) -> Option<Instant> {
         let (engine, now, shape) = (&self.engine, Instant::now(), tree.get_shape());
-        let size = TreeSize { run_count: shape.run_count, table_bytes: shape.byte_count };
+        let size = TreeSize { run_count: tree.count_limited_runs(), table_bytes: shape.byte_count };
         let start_delay = || {
             let context = &engine.tree_context;
             // Namespaces flush at the same rate, so equal limits would make them all merge at once.

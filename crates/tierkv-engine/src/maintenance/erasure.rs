@@ -38,10 +38,6 @@ pub trait PeerPurger: Send + Sync {
     async fn purge_peers(&self, namespace: NamespaceId) -> bool;
 }
 
-fn get_check_interval(settings: &ClusterSettings) -> Duration {
-    (settings.erasure_deadline / 64).clamp(Duration::from_millis(50), Duration::from_secs(60))
-}
-
 /// Returns the time that becomes `erased_before_ms` once all replaced copies are gone.
 fn get_unconfirmed_ms(manifest: &Manifest) -> Option<u64> {
     let cleaned_before_ms = manifest.erasure_progress?.cleaned_before_ms;
@@ -115,13 +111,13 @@ impl Namespace {
                     self.remove_unconfirmed_copies().await;
                 }
             }
-            self.engine.sleep_by_settings(get_check_interval).await;
+            self.engine.sleep_by_settings(ClusterSettings::get_erasure_check_interval).await;
         }
     }
 
     /// Rewrites the runs without dead data, unless they have none.
     async fn merge_dead_data(
-        &self,
+        self: &Arc<Self>,
         compactor: &mpsc::Sender<FullCompactionRequest>,
     ) -> Result<ErasureProgress, EngineError> {
         self.publish_barrier().await?;
@@ -131,7 +127,11 @@ impl Namespace {
         let withdrawal_count = self.get_tree()?.get_withdrawal_count();
         self.flush_memtable().await?;
         let flushed_batch = self.get_published().get_flushed_batch();
-        let mut erasure_ms = retention.reply_cutoff_ms;
+        self.delete_expired_snapshots().await?;
+        // A snapshot is older than the cutoff only if `erasure_deadline` has just been raised (K4).
+        let mut erasure_ms = (self.get_published().tree.barriers.iter())
+            .filter(|_| !is_bug_planted("erasure_passes_snapshot"))
+            .fold(retention.reply_cutoff_ms, |time_ms, barrier| time_ms.min(barrier.start_ms));
         if self.get_tree()?.needs_erasure(retention) {
             let (sender, receiver) = oneshot::channel();
             compactor
@@ -211,7 +211,7 @@ impl Namespace {
                         .publish_change(Change::ErasedBefore(confirmed_ms, streams.clone()))
                         .await;
                 }
-                self.engine.sleep_by_settings(get_check_interval).await;
+                self.engine.sleep_by_settings(ClusterSettings::get_erasure_check_interval).await;
                 if get_target_ms() != Some(target_ms) {
                     break;
                 }

@@ -44,6 +44,7 @@ impl Namespace {
         self.spawn_task(TaskClass::Control, self.clone().run_erasure_confirmations(purger));
         self.spawn_task(TaskClass::Control, self.clone().start_ledger().map(drop));
         self.spawn_task(TaskClass::Control, self.clone().publish_missed_times().map(drop));
+        self.spawn_task(TaskClass::Control, self.clone().run_snapshot_schedule().map(drop));
         self.start_periodic_tasks();
         self.resume_ingest();
         if self.id == 0 {

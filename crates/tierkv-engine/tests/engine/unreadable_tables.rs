@@ -37,6 +37,8 @@ async fn damage_is_published_after_six_hours_and_withdrawn_by_the_next_owner() {
     for fault in [Fault::NotFound, Fault::RepeatedFlipDownload] {
         let mut cluster = Cluster::create(1).await;
         cluster.config.gc_grace = EngineConfig::default().gc_grace.get().into();
+        // Only a merge publishes damage, and none would reach a run below a snapshot this soon.
+        cluster.config.default_settings.snapshots = "off".parse().unwrap();
         let node = start_with_fault(&cluster, fault).await;
         let get_counts = |node: &Node| {
             let statistics = node.namespace.get_statistics();

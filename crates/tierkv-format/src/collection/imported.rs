@@ -1,6 +1,6 @@
 //! Checks and filters a collection that another program has encoded.
 
-use super::{CollectionView, Entries, encode_collection, hash_member};
+use super::{CollectionView, Entries, Entry, encode_collection, hash_member};
 use crate::error::FormatError;
 use crate::paged::ValueUpdate;
 use crate::record::RecordKind;
@@ -46,6 +46,11 @@ impl CollectionView<'_> {
         for (index, entry) in self.iter().enumerate() {
             entries.extend(Some(entry?).filter(|entry| is_kept(index, entry.bytes)));
         }
-        Ok(encode_collection(self.get_kind(), self.layout.seed, entries))
+        Ok(self.replace_members(entries))
+    }
+
+    /// Encodes `entries` with the kind and the seed of this collection.
+    pub(crate) fn replace_members(&self, entries: Vec<Entry<'_>>) -> ValueUpdate {
+        encode_collection(self.get_kind(), self.layout.seed, entries)
     }
 }

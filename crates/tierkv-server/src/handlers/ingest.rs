@@ -26,11 +26,15 @@ const SYNTAX_ERROR: Refusal = Refusal::Fixed(
      COMMIT namespace job-id ingest-id object-id length checksum [batch branch-id], ABORT namespace ingest-id, \
      CLOCK namespace, WRITES namespace ingest-id since-us, OPENMIGRATION namespace run-id prefix-digest, \
      CLOSEMIGRATION namespace run-id [RAISEFLOOR], ABORTMIGRATIONS namespace, RAISEFLOOR namespace, \
+     RESTORE namespace job-id snapshot-id, SNAPSHOT namespace snapshot-id, DELETESNAPSHOT namespace snapshot-id, \
      TRACK namespace job-id since-us, or UNTRACK namespace job-id",
 );
 
 enum Step {
     Begin { job_id: u64, source: Source },
+    Restore { job_id: u64, snapshot_id: u64 },
+    Snapshot { id: u64 },
+    DeleteSnapshot { id: u64 },
     Commit(CommitRequest),
     Abort { ingest_id: u64 },
     Clock,
@@ -40,6 +44,26 @@ enum Step {
     Writes { ingest_id: u64, since_uptime: Duration },
     Track { job_id: u64, since_uptime: Duration },
     Untrack { job_id: u64 },
+}
+
+impl Step {
+    fn needs_admin_role(&self) -> bool {
+        match self {
+            Self::Begin { source, .. } => source.restore_before_ms.is_some(),
+            Self::Restore { .. } | Self::DeleteSnapshot { .. } => true,
+            _ => false,
+        }
+    }
+}
+
+fn describe_state(state: IngestState) -> (&'static str, [u64; 2]) {
+    match state {
+        IngestState::Open { ingest_id, remaining_time } => {
+            ("open", [ingest_id, remaining_time.as_millis() as u64])
+        }
+        IngestState::Busy { ingest_id } => ("busy", [ingest_id, 0]),
+        IngestState::Committed => ("committed", [0, 0]),
+    }
 }
 
 fn parse_step(arguments: Arguments<'_>) -> Option<(NamespaceId, Step)> {
@@ -64,6 +88,9 @@ fn parse_step(arguments: Arguments<'_>) -> Option<(NamespaceId, Step)> {
                 if count == 11 { Some((parse_number(9)?, parse_number(10)?)) } else { None };
             Step::Commit(CommitRequest { job_id: parse_number(4)?, index, included_batch })
         }
+        ("restore", 6) => Step::Restore { job_id: parse_number(4)?, snapshot_id: parse_number(5)? },
+        ("snapshot", 5) => Step::Snapshot { id: parse_number(4)? },
+        ("deletesnapshot", 5) => Step::DeleteSnapshot { id: parse_number(4)? },
         ("abort", 5) => Step::Abort { ingest_id: parse_number(4)? },
         ("clock", 4) => Step::Clock,
         ("openmigration", 6) => {
@@ -98,13 +125,20 @@ async fn run_step(
 ) -> Result<Vec<u8>, IngestError> {
     let mut reply = Vec::new();
     let (state, numbers) = match step {
-        Step::Begin { job_id, source } => match namespace.begin_ingest(job_id, source).await? {
-            IngestState::Open { ingest_id, remaining_time } => {
-                ("open", [ingest_id, remaining_time.as_millis() as u64])
-            }
-            IngestState::Busy { ingest_id } => ("busy", [ingest_id, 0]),
-            IngestState::Committed => ("committed", [0, 0]),
-        },
+        Step::Begin { job_id, source } => {
+            describe_state(namespace.begin_ingest(job_id, source).await?)
+        }
+        Step::Restore { job_id, snapshot_id } => {
+            describe_state(namespace.begin_restore(job_id, snapshot_id).await?)
+        }
+        Step::Snapshot { id } => {
+            namespace.create_snapshot(id).await?;
+            ("open", [0, 0])
+        }
+        Step::DeleteSnapshot { id } => {
+            namespace.delete_snapshots(vec![id]).await?;
+            ("closed", [0, 0])
+        }
         Step::Commit(request) => match namespace.commit_ingest(request, PROGRESS_INTERVAL).await? {
             CommitProgress::Verifying { verified_segment_count } => {
                 ("verifying", [verified_segment_count, 0])
@@ -150,7 +184,7 @@ impl Session {
     pub(super) fn start_ingest_step(&mut self, request: &Request<'_>) -> HandlerResult {
         self.require_role(UserRole::Write, "tierkv|ingest")?;
         let (id, step) = parse_step(request.arguments).ok_or(SYNTAX_ERROR)?;
-        if matches!(step, Step::Begin { source, .. } if source.restore_before_ms.is_some()) {
+        if step.needs_admin_role() {
             self.require_role(UserRole::Admin, "tierkv|ingest")?;
         }
         let slot_map = self.worker.server.slot_map;

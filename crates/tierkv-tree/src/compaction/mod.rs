@@ -135,9 +135,14 @@ impl Tree {
         let blocked_ids = self.list_blocked_runs();
         let is_excluded = |run: &Arc<Run>| is_busy(run) || blocked_ids.contains(&run.id);
         let is_free = |group: &&[Arc<Run>]| group.len() == 1 && !is_excluded(&group[0]);
-        let busy_count = self.runs.iter().filter(|run| is_busy(run)).count();
-        let free_group_count = groups.iter().filter(|group| !group.iter().any(is_busy)).count();
-        let run_count = free_group_count + busy.len().min(busy_count);
+        let count_runs_beside = |run: &Run| {
+            let side = groups.iter().filter(|group| self.are_on_one_side(&group[0], run));
+            let is_on_side = |compaction: &&&Compaction| {
+                side.clone().any(|group| group.iter().any(|run| compaction.uses_run(run)))
+            };
+            busy.iter().filter(is_on_side).count()
+                + side.clone().filter(|group| !group.iter().any(is_busy)).count()
+        };
 
         let can_merge = |newer: &&[Arc<Run>], older: &&[Arc<Run>]| {
             is_free(newer) && is_free(older) && self.are_on_one_side(&newer[0], &older[0])
@@ -145,7 +150,7 @@ impl Tree {
         for groups in groups.chunk_by(can_merge) {
             if is_free(&groups[0]) {
                 let runs = groups.concat();
-                if let Some(inputs) = self.choose_inputs(&runs, run_count) {
+                if let Some(inputs) = self.choose_inputs(&runs, count_runs_beside(&runs[0])) {
                     return Some(self.create_compaction(inputs));
                 }
             } else if !groups[0].iter().any(is_excluded) {
@@ -191,7 +196,7 @@ impl Tree {
     }
 
     fn has_cleared_rows(&self, run: &Run) -> bool {
-        self.is_cleared(run) && {
+        self.discards_rows(run) && {
             let summary = run.get_summary();
             summary.record_count > summary.request_count + summary.tombstone_count
         }
@@ -201,8 +206,13 @@ impl Tree {
     fn choose_inputs<'a>(&self, runs: &'a [Arc<Run>], run_count: usize) -> Option<&'a [Arc<Run>]> {
         let policy = &self.source.context.config.merge_policy;
         let (oldest, newer_runs) = runs.split_last()?;
+        let base_runs = self.get_base_runs();
+        // No flush adds a run between two barriers, so one merge leaves one run there.
+        if self.is_in_snapshot(oldest) && base_runs.iter().all(|run| run.id != oldest.id) {
+            return (runs.len() > 1).then_some(runs);
+        }
         if self.runs.last().is_some_and(|run| run.id == oldest.id) {
-            let cleared_runs = &runs[runs.partition_point(|run| !self.is_cleared(run))..];
+            let cleared_runs = &runs[runs.partition_point(|run| !self.discards_rows(run))..];
             if cleared_runs.iter().any(|run| self.has_cleared_rows(run)) {
                 return Some(cleared_runs);
             }
@@ -232,9 +242,9 @@ impl Tree {
 
     /// Returns a merge of all runs, which discards everything that [`Self::needs_erasure`] names in
     /// them. It is never a resumed one. No other compaction may be running when it is planned.
-    /// While an ingest is open, it omits the runs above the barrier.
+    /// It omits the runs above a barrier.
     pub fn plan_full_compaction(&self) -> Option<Compaction> {
-        let runs = self.get_runs_below_barrier();
+        let runs = self.get_base_runs();
         (!runs.is_empty() && self.list_provisional_runs().is_empty())
             .then(|| self.create_compaction(runs))
     }
@@ -253,9 +263,23 @@ impl Tree {
         }
     }
 
+    /// Returns the run count that `max_run_count` limits. That applies below and above the snapshots
+    /// separately, and does not include one run between each two barriers.
+    pub fn count_limited_runs(&self) -> usize {
+        let runs = Vec::from_iter(self.list_run_groups().map(|group| &*group[0]));
+        let (mut limited_count, mut oldest_count) = (0, 0);
+        for side in runs.chunk_by(|newer, older| self.are_on_one_side(newer, older)).rev() {
+            match self.is_in_snapshot(side[0]) {
+                true if oldest_count == 0 => oldest_count = side.len(),
+                is_closed => limited_count += side.len() - usize::from(is_closed),
+            }
+        }
+        limited_count.max(oldest_count)
+    }
+
     /// Returns whether the tree has more than `max_run_count` runs. The debt starts later.
     pub fn has_excess_runs(&self) -> bool {
-        self.list_run_groups().count() > self.source.context.config.merge_policy.max_run_count
+        self.count_limited_runs() > self.source.context.config.merge_policy.max_run_count
     }
 
     /// Returns 0 while compaction keeps up, rising to 1 where writes must stop.
@@ -265,6 +289,6 @@ impl Tree {
         if policy.compute_debt(self.runs.len()) == 0.0 {
             return 0.0;
         }
-        policy.compute_debt(self.list_run_groups().count())
+        policy.compute_debt(self.count_limited_runs())
     }
 }

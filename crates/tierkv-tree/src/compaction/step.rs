@@ -50,12 +50,12 @@ pub(super) async fn run_step(
     let last = choose_last_position(source, &inputs, first).await?;
     let token = source.warm_up.lock().register_compaction_step(first..=last);
     let older_runs = tree.runs.iter().skip_while(|run| run.id != oldest.id).skip(1);
-    // The run of the open ingest will be older.
+    // The run of the open ingest will be older, and the runs above a snapshot are its changes.
     let is_above_barrier =
-        tree.is_above_barrier(oldest) && !is_bug_planted("barrier_drops_tombstones");
+        tree.get_base_runs().is_empty() && !is_bug_planted("barrier_drops_tombstones");
     let merge = RangeMerge {
         uploader: &uploader,
-        inputs: inputs.iter().map(|run| (run.clone(), tree.is_cleared(run))).collect(),
+        inputs: inputs.iter().map(|run| (run.clone(), tree.discards_rows(run))).collect(),
         positions: first..=last,
         retention,
         has_older_runs: (older_runs.clone().next().is_some() || is_above_barrier)

@@ -5,11 +5,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tierkv_format::collection::CollectionView;
-use tierkv_format::hash::HashView;
+use tierkv_format::element::{Element, list_elements};
+use tierkv_format::key::is_request;
 use tierkv_format::ledger::{Deletion, LedgerEntry, LedgerKey};
 use tierkv_format::segment::{
-    BlockRecords, FilterInfo, FilterPage, are_frames_intact, decode_block, is_frame_intact,
+    BlockRecords, Extent, FilterInfo, FilterPage, RecordSummary, are_frames_intact, decode_block,
+    is_frame_intact,
 };
 use tierkv_format::{
     FormatError, OwnedKey, Position, RecordKind, RecordRef, SegmentInfo, get_position_slot,
@@ -39,18 +40,6 @@ pub enum DeletedData<'a> {
     Row,
     /// Holds fields of a hash, or members of a collection.
     Fields(Vec<&'a [u8]>),
-}
-
-fn list_fields(record: RecordRef<'_>) -> Result<Vec<&[u8]>, FormatError> {
-    match record.get_kind() {
-        RecordKind::Hash => {
-            HashView::from_record(record)?.iter().map(|entry| Ok(entry?.field)).collect()
-        }
-        kind if kind.is_collection() => {
-            CollectionView::from_record(record)?.iter().map(|entry| Ok(entry?.bytes)).collect()
-        }
-        _ => Ok(Vec::new()),
-    }
 }
 
 impl Tree {
@@ -93,7 +82,7 @@ impl Tree {
             if is_deleted || is_erased {
                 deleted.push((index, DeletedData::Row));
             } else if has_deleted_field {
-                for field in list_fields(record)? {
+                for Element { name: field, .. } in list_elements(record)? {
                     let entry_key =
                         ledger_key.compute_entry_key(record.get_key(), Deletion::Field(field));
                     fields.push((index, field, entry_key));
@@ -112,12 +101,28 @@ impl Tree {
         Ok(deleted)
     }
 
+    /// Returns whether `record`, a row of a restore, lacks `data`, or has it only as it was written again
+    /// after its deletion (K6). `current` is the key's record below the ingest.
+    pub(super) fn keeps_deletion(
+        record: RecordRef<'_>,
+        data: &DeletedData<'_>,
+        current: Option<RecordRef<'_>>,
+    ) -> Result<bool, FormatError> {
+        let (DeletedData::Fields(fields), Some(current)) = (data, current) else {
+            return Ok(record.get_kind() == RecordKind::Tombstone);
+        };
+        let current_elements = BTreeSet::from_iter(list_elements(current)?);
+        let fields = BTreeSet::from_iter(fields);
+        Ok((list_elements(record)?.iter())
+            .all(|element| !fields.contains(&element.name) || current_elements.contains(element)))
+    }
+
     pub fn may_have_ledger_entries(&self) -> bool {
         self.list_ledger_runs().next().is_some()
     }
 
     fn list_ledger_runs(&self) -> impl Iterator<Item = &Arc<Run>> {
-        let runs = self.get_runs_below_barrier().iter();
+        let runs = self.get_runs_below_ingest().iter();
         runs.filter(|run| run.get_summary().request_count > 0 || !run.damage.is_empty())
     }
 
@@ -170,7 +175,7 @@ pub(super) struct Cutoff {
     last_earlier_batch: u64,
     included_batch: u64,
     restores_erased: bool,
-    /// Only the builder knows it, and so may drop more than the owner requires.
+    /// Except in a restore, only the builder knows it, and so may drop more than the owner requires.
     source_batch: Option<u64>,
 }
 
@@ -202,32 +207,50 @@ fn is_recent_entry(record: RecordRef<'_>, cutoff: Cutoff) -> bool {
 }
 
 impl Source {
+    /// Returns those of `positions` that the filters of `segment` list, sorted, and their blocks.
+    pub(crate) async fn find_blocks(
+        &self,
+        segment: &SegmentInfo,
+        positions: &[Position],
+        access: Access,
+    ) -> Result<(Vec<Position>, Vec<Extent>), ReadError> {
+        let (requests, rows): (Vec<_>, Vec<_>) =
+            positions.iter().partition(|each| is_request(**each));
+        let mut candidates = Vec::new();
+        for (filter, positions) in
+            [(&segment.request_filter, requests), (&segment.key_filter, rows)]
+        {
+            candidates.extend(match filter.as_ref().filter(|_| !positions.is_empty()) {
+                Some(filter) => self.apply_filter(segment, filter, &positions).await?,
+                None => positions,
+            });
+        }
+        candidates.retain(|position| segment.get_positions().contains(position));
+        candidates.sort_unstable();
+        let mut extents = Vec::new();
+        let is_same_partition = |left: &Position, right: &Position| {
+            segment.find_partition(*left) == segment.find_partition(*right)
+        };
+        for group in Vec::from_iter(candidates.chunk_by(is_same_partition)) {
+            let partition =
+                self.load_partition(segment, segment.find_partition(group[0]), access).await?;
+            let group = group.iter().filter(|position| partition.may_contain(**position));
+            let indexes = group.map(|position| partition.find_block(*position));
+            extents.extend(indexes.map(|index| partition.get_extent(index..index + 1)));
+        }
+        extents.dedup();
+        Ok((candidates, extents))
+    }
+
     async fn search_segment(
         &self,
         segment: &SegmentInfo,
         positions: &[Position],
         cutoff: Cutoff,
     ) -> Result<Vec<OwnedKey>, ReadError> {
-        let mut candidates = match &segment.request_filter {
-            Some(filter) => self.apply_filter(segment, filter, positions).await?,
-            None => positions.to_vec(),
-        };
-        candidates.retain(|position| segment.get_positions().contains(position));
-        candidates.sort_unstable();
-        let mut ranges = Vec::new();
-        let is_same_partition = |left: &Position, right: &Position| {
-            segment.find_partition(*left) == segment.find_partition(*right)
-        };
-        for group in Vec::from_iter(candidates.chunk_by(is_same_partition)) {
-            let partition =
-                self.load_partition(segment, segment.find_partition(group[0]), ACCESS).await?;
-            let group = group.iter().filter(|position| partition.may_contain(**position));
-            let indexes = group.map(|position| partition.find_block(*position));
-            ranges.extend(indexes.map(|index| partition.get_extent(index..index + 1).bytes));
-        }
-        ranges.dedup();
+        let (candidates, extents) = self.find_blocks(segment, positions, ACCESS).await?;
         let (id, candidates, mut reads) = (segment.id, &candidates, Vec::new());
-        for range in ranges {
+        for Extent { bytes: range, .. } in extents {
             reads.push(async move {
                 let verify = |bytes: &[u8]| is_frame_intact(id, range.start, bytes);
                 let frame = self.fetch(id, range.clone(), ACCESS, verify).await?;
@@ -244,7 +267,7 @@ impl Source {
         stream::iter(reads).buffer_unordered(CONCURRENT_BLOCK_COUNT).try_concat().await
     }
 
-    /// Returns those of `positions` that `filter` lists.
+    /// Returns those of `positions` that `filter` lists. There is at least one, all of its family.
     async fn apply_filter(
         &self,
         segment: &SegmentInfo,
@@ -257,9 +280,9 @@ impl Source {
         };
         let pages = self.load_metadata(segment.id, filter.get_range(), ACCESS, verify).await?;
         let (code_space, mut codes) = (filter.get_code_space(&pages), Vec::new());
-        let bit_count = (segment.summary.request_count as usize * BITMAP_BITS_PER_CODE)
-            .max(64)
-            .next_power_of_two();
+        let RecordSummary { record_count, request_count, .. } = segment.summary;
+        let code_count = if is_request(positions[0]) { request_count } else { record_count };
+        let bit_count = (code_count as usize * BITMAP_BITS_PER_CODE).max(64).next_power_of_two();
         let mut bitmap = vec![0_u64; bit_count / 64];
         let get_word_index = |code: u64| (code as usize & (bit_count - 1)) / 64;
         for page_index in 0..filter.page_count as usize {

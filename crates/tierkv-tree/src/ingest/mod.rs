@@ -11,7 +11,6 @@ use std::sync::Arc;
 
 pub use deletions::DeletedData;
 use tierkv_format::IngestInfo;
-use tierkv_runtime::instrument::is_bug_planted;
 pub use verifier::{IngestVerifier, VerifiedRun, VerifyError};
 
 use crate::edit::{Change, TreeEdit};
@@ -52,19 +51,13 @@ impl Tree {
         self.ingest
     }
 
-    pub(crate) fn is_above_barrier(&self, run: &Run) -> bool {
+    pub(crate) fn is_above_ingest(&self, run: &Run) -> bool {
         self.ingest.is_some_and(|ingest| run.last_batch > ingest.barrier_batch)
     }
 
     /// Returns all runs if no ingest is open.
-    pub(crate) fn get_runs_below_barrier(&self) -> &[Arc<Run>] {
-        &self.runs[self.runs.partition_point(|run| self.is_above_barrier(run))..]
-    }
-
-    /// Returns whether one merge may have both `newer` and `older` as inputs.
-    pub(crate) fn are_on_one_side(&self, newer: &Run, older: &Run) -> bool {
-        self.is_above_barrier(newer) == self.is_above_barrier(older)
-            || is_bug_planted("merge_crosses_barrier")
+    pub(crate) fn get_runs_below_ingest(&self) -> &[Arc<Run>] {
+        &self.runs[self.runs.partition_point(|run| self.is_above_ingest(run))..]
     }
 
     /// Ends the open ingest if a FLUSHALL follows its barrier.
@@ -81,7 +74,7 @@ impl Tree {
             IngestChange::Begin(ingest) => {
                 self.ingest = Some(*ingest);
                 assert!(
-                    self.get_runs_below_barrier().len() == self.runs.len(),
+                    self.get_runs_below_ingest().len() == self.runs.len(),
                     "a run is newer than the new barrier_batch {}",
                     ingest.barrier_batch
                 );
@@ -89,11 +82,14 @@ impl Tree {
                 self.ingest.ok_or(EditConflict)?;
             }
             IngestChange::Commit { ingest_id, runs } => {
-                let index = self.runs.len() - self.get_runs_below_barrier().len();
-                let ingest = self.ingest.take_if(|open| open.id == *ingest_id);
-                self.committed_job_ids.insert(0, ingest.ok_or(EditConflict)?.job_id);
+                let index = self.runs.len() - self.get_runs_below_ingest().len();
+                let ingest =
+                    self.ingest.take_if(|open| open.id == *ingest_id).ok_or(EditConflict)?;
+                self.committed_job_ids.insert(0, ingest.job_id);
                 self.committed_job_ids.truncate(MAX_COMMITTED_JOB_COUNT);
-                self.runs.splice(index..index, runs.iter().filter(|run| !run.is_empty()).cloned());
+                let runs = Vec::from_iter(runs.iter().filter(|run| !run.is_empty()).cloned());
+                self.exclude_ingested_runs(&ingest, &runs);
+                self.runs.splice(index..index, runs);
             }
             IngestChange::Abort { ingest_id } => {
                 self.ingest.take_if(|open| open.id == *ingest_id);

@@ -14,10 +14,10 @@ use tierkv_format::{
     ClusterRecord, Feature, FormatError, IngestInfo, Key, KeyHasher, ObjectInfo, Position, Record,
     RecordKind, RecordRef, RunIndex, SegmentId, SegmentInfo, SegmentKind,
 };
-use tierkv_runtime::TaskClass;
+use tierkv_runtime::{TaskClass, yield_if_due};
 use tierkv_store::Priority;
 
-use super::IngestChange;
+use super::{DeletedData, IngestChange};
 use crate::context::SegmentAllocator;
 use crate::edit::{Change, TreeEdit};
 use crate::error::ReadError;
@@ -196,14 +196,14 @@ impl IngestVerifier {
             .find_deleted_data(
                 &self.ledger_key,
                 self.ingest.cutoff_ms,
-                None,
-                self.included_batch,
+                self.ingest.snapshot_batch,
+                self.ingest.snapshot_batch.unwrap_or(self.included_batch),
                 BlockRecords::new(&blocks),
                 &entry_positions,
             )
             .await?;
         ensure_valid(
-            deleted.is_empty(),
+            deleted.is_empty() || self.keeps_deletions(tree, &blocks, &deleted).await?,
             "a segment holds data that was deleted since the source time",
         )?;
         let expiry_entries = tree
@@ -224,6 +224,35 @@ impl IngestVerifier {
         self.expiry_entries.extend(expiry_entries);
         self.verified_count += 1;
         Ok(())
+    }
+
+    /// Returns whether this is a restore whose `blocks` revive none of `deleted`.
+    async fn keeps_deletions(
+        &self,
+        tree: &Tree,
+        blocks: &[Bytes],
+        deleted: &[(usize, DeletedData<'_>)],
+    ) -> Result<bool, VerifyError> {
+        if self.ingest.snapshot_batch.is_none() {
+            return Ok(false);
+        }
+        let records = Vec::from_iter(BlockRecords::new(blocks));
+        let tree =
+            tree.select_runs(tree.get_runs_below_ingest().iter(), tree.cleared_through_batch);
+        let keys = Vec::from_iter(deleted.iter().map(|(index, _)| records[*index].get_key()));
+        let mut checked_count = 0;
+        while checked_count < keys.len() {
+            for current in tree.find_first_records(&keys[checked_count..]).await? {
+                let (index, data) = &deleted[checked_count];
+                if !Tree::keeps_deletion(records[*index], data, current.as_ref().map(Record::view))?
+                {
+                    return Ok(false);
+                }
+                checked_count += 1;
+                yield_if_due(records[*index].get_length()).await;
+            }
+        }
+        Ok(true)
     }
 
     #[inline]

@@ -74,7 +74,7 @@ pub struct RepairArgs {
     apply: bool,
 }
 
-async fn open_admin(location: &StoreOptions) -> Result<Admin> {
+pub async fn open_admin(location: &StoreOptions) -> Result<Admin> {
     let env = Env::for_current_runtime();
     Admin::open(env.clone(), location.open_store(&env).await?).await
 }

@@ -6,8 +6,8 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use tierkv_bulk::{
-    BulkOptions, ImportOptions, StagedSources, StateLock, export_cluster, import_files,
-    ingest_files, warm_prefix,
+    BulkOptions, ExportOptions, ExportOutput, ExportSummary, ImportOptions, Progress,
+    StagedSources, StateLock, export_cluster, import_files, ingest_files, warm_prefix,
 };
 use tierkv_runtime::Env;
 
@@ -15,6 +15,7 @@ use super::client::ClientOptions;
 use super::ledger_key::read_ledger_key;
 use super::options::StoreOptions;
 use super::print_line;
+use super::snapshots::{Prefix, create_prefix_parser, parse_snapshot_id};
 use super::system::read_process_start_time;
 
 #[derive(clap::Args)]
@@ -76,9 +77,24 @@ pub struct WarmArgs {
 pub struct ExportArgs {
     #[command(flatten)]
     location: StoreOptions,
-    /// New or empty local directory for a manifest and one Parquet file per namespace
-    #[arg(long, value_name = "DIR")]
+    /// New or empty directory, or s3://BUCKET/PREFIX, for a manifest and the Parquet files
+    #[arg(id = "export_output", long = "output", value_name = "DIR")]
     output: PathBuf,
+    /// URL of the S3-compatible server of --output [default: --endpoint]
+    #[arg(long, value_name = "URL")]
+    output_endpoint: Option<String>,
+    /// Region of the bucket of --output [default: --region]
+    #[arg(long, value_name = "REGION")]
+    output_region: Option<String>,
+    /// Export this snapshot [default: the current state]
+    #[arg(long, value_name = "ID", value_parser = parse_snapshot_id)]
+    snapshot: Option<u64>,
+    /// Export only the keys that start with this text
+    #[arg(long, value_parser = create_prefix_parser())]
+    prefix: Option<Prefix>,
+    /// The ledger key, if the cluster keeps it outside the bucket
+    #[arg(long, value_name = "FILE")]
+    ledger_key_file: Option<PathBuf>,
 }
 
 pub fn run_import(mut args: ImportArgs, main_time: Instant) -> Result<()> {
@@ -140,6 +156,28 @@ pub fn run_warm(args: &WarmArgs) -> Result<()> {
 pub async fn run_export(args: ExportArgs) -> Result<()> {
     let env = Env::for_current_runtime();
     let store = args.location.open_store(&env).await?;
-    let key_count = export_cluster(env, store, &args.output).await?;
-    print_line(format!("Exported {key_count} keys. The files are outside the erasure deadline."))
+    let output = match args.output.to_str().filter(|path| path.starts_with("s3:/")) {
+        Some(url) => {
+            let location =
+                args.location.locate_other_store(url, args.output_endpoint, args.output_region);
+            ExportOutput::Bucket(location.open_store(&env).await.context("--output")?)
+        }
+        None => ExportOutput::Directory(args.output),
+    };
+    let options =
+        ExportOptions { snapshot_id: args.snapshot, prefix: args.prefix.unwrap_or_default() };
+    let ledger_key = args.ledger_key_file.as_deref().map(read_ledger_key).transpose()?;
+    let mut progress = None;
+    let report_progress = move |count: u16| {
+        progress.get_or_insert_with(|| Progress::new("Exporting", count.into())).advance_position(1)
+    };
+    let ExportSummary { key_count, erased_key_count } =
+        export_cluster(env, store, output, options, ledger_key, report_progress).await?;
+    print_line(format!("Exported {key_count} keys. The files are outside the erasure deadline."))?;
+    if erased_key_count > 0 {
+        print_line(format!(
+            "Omitted {erased_key_count} keys that were erased after the snapshot."
+        ))?;
+    }
+    Ok(())
 }

@@ -12,7 +12,7 @@ use redis::{
 use super::settings::read_password_variable;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+pub const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct ClientOptions {

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use tierkv_cluster::wait_for_settings;
-use tierkv_engine::{ClusterSettings, read_cluster_record, update_cluster_record};
+use tierkv_engine::{
+    ClusterSettings, SnapshotSchedule, read_cluster_record, update_cluster_record,
+};
 use tierkv_format::{ClusterRecord, Feature, FeatureSet, KeyPrefixes, StoredSettings};
 use tierkv_runtime::Env;
 
@@ -72,6 +74,7 @@ impl ClusterSettingOptions {
             ledger_retention_ms: self.ledger_retention.map(to_ms),
             erase_block_ms: self.erase_block,
             erase_prefixes: self.erase_prefixes.clone(),
+            snapshots: None,
         }
     }
 }
@@ -82,6 +85,9 @@ pub struct ConfigureArgs {
     location: StoreOptions,
     #[command(flatten)]
     settings: ClusterSettingOptions,
+    /// Scheduled snapshots, as INTERVAL:LIFETIME pairs separated by commas, or off [default: 1h:3h,6h:24h,24h:84h]
+    #[arg(long, help_heading = "Cluster-wide", value_name = "SCHEDULE")]
+    snapshots: Option<SnapshotSchedule>,
 }
 
 fn check_format_support(features: FeatureSet, changes: &StoredSettings) -> Result<()> {
@@ -94,6 +100,10 @@ fn check_format_support(features: FeatureSet, changes: &StoredSettings) -> Resul
             || changes.erase_prefixes.iter().all(|list| list.prefixes.is_empty()),
         "--erase-prefixes blocks no write in this format; run `tierkv upgrade` first"
     );
+    ensure!(
+        features.contains(Feature::Snapshots) || changes.snapshots.is_none(),
+        "this format has no snapshots; run `tierkv upgrade` first"
+    );
     Ok(())
 }
 
@@ -101,7 +111,8 @@ pub async fn run_configure(args: ConfigureArgs) -> Result<()> {
     let env = Env::for_current_runtime();
     let store = args.location.open_store(&env).await?;
     let mut record = read_cluster_record(&store).await?;
-    let changes = args.settings.to_stored_settings();
+    let snapshots = args.snapshots.map(SnapshotSchedule::to_stored);
+    let changes = StoredSettings { snapshots, ..args.settings.to_stored_settings() };
     check_format_support(record.features, &changes)?;
     if changes != StoredSettings::default() {
         let apply = |record: &mut ClusterRecord| record.settings = changes.or(&record.settings);

@@ -13,10 +13,13 @@ mod logging;
 mod migrate;
 mod node;
 mod options;
+mod owners;
 mod paths;
 mod removed_settings;
+mod restore;
 mod serve;
 mod settings;
+mod snapshots;
 mod status;
 mod system;
 mod upgrade;
@@ -59,13 +62,18 @@ enum Command {
     Inspect(admin::InspectArgs),
     /// Plan and apply the repair of lost or damaged objects
     Repair(admin::RepairArgs),
+    /// Create, list and delete snapshots
+    #[command(subcommand)]
+    Snapshot(snapshots::SnapshotCommand),
+    /// Undo the overwrites and inserts since a snapshot, beside live traffic
+    Restore(restore::RestoreArgs),
     /// Load Parquet, CSV or JSON Lines files into hashes or strings
     Import(Box<bulk::ImportArgs>),
     /// Copy a live Redis or Valkey, follow its changes, and compare the two sides
     Migrate(migrate::MigrateArgs),
     /// Load the keys with a prefix into the SSD caches, as hot rows
     Warm(bulk::WarmArgs),
-    /// Write a snapshot of each namespace to Parquet files
+    /// Write the current data or a snapshot to Parquet files
     Export(bulk::ExportArgs),
     /// Erase a list of keys as one case, and save the receipts
     Erase(erase::EraseArgs),
@@ -120,10 +128,14 @@ pub fn run_command(arguments: Vec<OsString>) -> Result<()> {
         Command::Verify(args) => block_on(admin::run_verify(args)),
         Command::Inspect(args) => block_on(admin::run_inspect(args)),
         Command::Repair(args) => block_on(admin::run_repair(args)),
+        Command::Snapshot(command) => {
+            block_on_all_cores(snapshots::run_snapshot_command(command, main_time))
+        }
+        Command::Restore(args) => block_on_all_cores(restore::run_restore(args, main_time)),
         Command::Import(args) => bulk::run_import(*args, main_time),
         Command::Migrate(args) => block_on(migrate::run_migrate(args)),
         Command::Warm(args) => bulk::run_warm(&args),
-        Command::Export(args) => block_on(bulk::run_export(args)),
+        Command::Export(args) => block_on_all_cores(bulk::run_export(args)),
         Command::Erase(args) => erase::run_erase(&args),
         Command::ErasureReport(args) => erase::run_erasure_report(&args),
         Command::Bench(args) => tierkv_bench::run(*args),
@@ -144,6 +156,15 @@ fn block_on<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     runtime.block_on(future)
+}
+
+/// Is [`block_on`] for a command whose tasks process much data.
+fn block_on_all_cores<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
+    let runtime = tokio::runtime::Runtime::new()?;
+    let result = runtime.block_on(future);
+    // After an error, a blocking task may still be repeating its step.
+    runtime.shutdown_background();
+    result
 }
 
 /// Like `println!`, but a closed pipe is an error instead of a panic.

@@ -68,6 +68,23 @@ impl StoreOptions {
         Ok(config)
     }
 
+    /// Returns the options for `url`. Its server, region and KMS key default to those of this store.
+    pub fn locate_other_store(
+        &self,
+        url: &str,
+        endpoint: Option<String>,
+        region: Option<String>,
+    ) -> Self {
+        Self {
+            config: None,
+            store: url.into(),
+            // A KMS key belongs to one region.
+            kms_key_id: self.kms_key_id.clone().filter(|_| endpoint.is_none() && region.is_none()),
+            endpoint: endpoint.or_else(|| self.endpoint.clone()),
+            region: region.or_else(|| self.region.clone()),
+        }
+    }
+
     pub async fn open_store(&self, env: &Env) -> Result<Store> {
         let backend = Arc::new(S3Backend::connect(self.create_s3_config()?).await?);
         Ok(Store::new(env.clone(), backend, StoreConfig::default()))

@@ -6,7 +6,7 @@ use anyhow::{Result, bail};
 use clap::ArgMatches;
 
 /// Fails if a path in `matches` is a URL. The file system would take `s3://bucket` for a
-/// directory named `s3:`. Only the `paths` of `import` may name S3 objects.
+/// directory named `s3:`. Only `import` and `export` may name S3 objects.
 pub fn refuse_urls(matches: &ArgMatches) -> Result<()> {
     for id in matches.ids() {
         // An error means that the option has another type.
@@ -14,7 +14,7 @@ pub fn refuse_urls(matches: &ArgMatches) -> Result<()> {
             // The message omits the rest of the URL, which may hold a password.
             if let Some((scheme, _)) = path.to_string_lossy().split_once(":/")
                 && !scheme.contains('/')
-                && (id.as_str(), path.starts_with("s3:")) != ("paths", true)
+                && !(matches!(id.as_str(), "paths" | "export_output") && path.starts_with("s3:"))
             {
                 bail!("{id}: expected a local path; {scheme}:// URLs are not supported");
             }

@@ -21,4 +21,5 @@ mod model;
 mod reload;
 mod repair;
 mod rollback_guard;
+mod snapshots;
 mod status;

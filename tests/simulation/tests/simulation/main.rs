@@ -25,6 +25,7 @@ mod request_path;
 mod row_index;
 mod scripts;
 mod seeds;
+mod snapshots;
 mod stage;
 mod streams;
 mod swaps;

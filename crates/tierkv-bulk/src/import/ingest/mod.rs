@@ -106,7 +106,7 @@ pub fn ingest_files(
             state.ingest_ids =
                 ingests.iter().map(|(namespace, ingest)| (*namespace, ingest.id)).collect();
             state.early_writes =
-                job.owners.fetch_early_writes(&ingests, options.process_start_time)?;
+                job.owners.fetch_early_writes(&state.ingest_ids, options.process_start_time)?;
             state.save_progress()?;
             state.check_generations(&sender.owners)?;
         }

@@ -46,16 +46,23 @@ impl Fixture {
             .build()
             .unwrap();
         let directory = self.directory.path().join("export");
-        let ((), key_count) = runtime.block_on(async {
+        let ((), summary) = runtime.block_on(async {
             let (env, backend) = (Env::for_test(1), MemoryBackend::new(1));
             write_objects(&backend, objects);
             let store = backend.create_store(&env);
             tokio::join!(
                 inject_faults(&backend),
-                tierkv_bulk::export_cluster(env, store, &directory)
+                tierkv_bulk::export_cluster(
+                    env,
+                    store,
+                    tierkv_bulk::ExportOutput::Directory(directory.clone()),
+                    Default::default(),
+                    None,
+                    drop
+                )
             )
         });
-        assert_eq!(key_count.unwrap() as usize, TAG_COUNT * KEYS_PER_TAG);
+        assert_eq!(summary.unwrap().key_count as usize, TAG_COUNT * KEYS_PER_TAG);
     }
 }
 

@@ -65,7 +65,7 @@ fn hash_that_is_too_wide_for_separate_arguments_is_one_row() {
 fn url_is_never_taken_for_a_local_path() {
     let fixture = Fixture::start();
     let store = &fixture.cluster.store;
-    let export = store.create_command(&["export", "--output", "s3://bucket/snapshot"]);
+    let export = store.create_command(&["export", "--output", "gs://bucket/snapshot"]);
     let mut serve = store.create_command(&["serve", "--node-id", "other"]);
     serve.args(["--listen", &fixture.cluster.get_address(1)]);
     serve.env("TIERKV_CACHE_DIR", "s3://bucket/cache");

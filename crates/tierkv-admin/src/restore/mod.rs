@@ -1,0 +1,240 @@
+//! A restore in place: an ingest of the snapshot's version of each key that has changed since (K6, K7).
+
+mod namespace;
+mod row;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use tierkv_engine::{
+    EngineConfig, IngestError, IngestTarget, LogReader, check_restorable, limit_uploads,
+};
+use tierkv_format::{NamespaceId, Position};
+use tierkv_runtime::TaskClass;
+use tierkv_store::Priority;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use self::namespace::RestoreJob;
+use self::row::RowChange;
+use crate::Admin;
+use crate::owners::{CONCURRENT_STEP_COUNT, Owners, run_phase};
+use crate::snapshots::sum_changed_bytes;
+
+/// A namespace takes one permit for each [`PERMIT_BYTES`] of its changes, up to [`MAX_PERMIT_COUNT`].
+/// Small ones mostly wait for round trips, and large ones hold up to five segments in memory.
+const TOTAL_PERMIT_COUNT: usize = 32;
+const MAX_PERMIT_COUNT: u64 = 4;
+const PERMIT_BYTES: u64 = 8 << 20;
+const ABORT_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum KeyOutcome {
+    /// It gets data of the snapshot.
+    Restored,
+    /// It has only data that the snapshot lacks.
+    Removed,
+    /// It, or a field or member, was deleted and stays so.
+    Deleted,
+    /// It, or a field or member, is absent without a recorded delete and stays so, or keeps a shorter TTL.
+    Absent,
+    /// It, or a field or member, was deleted and written again, and keeps that later value.
+    Rewritten,
+}
+
+#[derive(Clone, Default)]
+pub struct RestoreOptions {
+    pub snapshot_id: u64,
+    pub prefix: Vec<u8>,
+    /// Also restores data that is absent without a ledger entry, and the snapshot's TTLs.
+    pub includes_absent: bool,
+    /// Ends an open bulk import.
+    pub aborts_import: bool,
+    /// Receives each key with each of its outcomes, before its namespace commits.
+    pub report_key: Option<fn(KeyOutcome, &[u8])>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RestoreSummary {
+    key_counts: [u64; 5],
+}
+
+impl RestoreSummary {
+    pub fn get_key_count(&self, outcome: KeyOutcome) -> u64 {
+        self.key_counts[outcome as usize]
+    }
+
+    fn add_change(&mut self, key: &[u8], change: &RowChange, options: &RestoreOptions) {
+        let is_value = change.record.as_ref().map(|record| record.get_kind().is_value());
+        for (outcome, applies) in [
+            (KeyOutcome::Restored, is_value == Some(true)),
+            (KeyOutcome::Removed, is_value == Some(false)),
+            (KeyOutcome::Deleted, change.has_deleted_data),
+            (KeyOutcome::Absent, change.has_absent_data),
+            (KeyOutcome::Rewritten, change.has_rewritten_data),
+        ] {
+            self.key_counts[outcome as usize] += u64::from(applies);
+            if let Some(report_key) = options.report_key.filter(|_| applies) {
+                report_key(outcome, key);
+            }
+        }
+    }
+
+    fn sum_counts(summaries: BTreeMap<NamespaceId, Self>) -> Self {
+        Self {
+            key_counts: std::array::from_fn(|index| {
+                summaries.values().map(|each| each.key_counts[index]).sum()
+            }),
+        }
+    }
+}
+
+/// The ingest ID of each namespace, and the time after which no upload may start.
+type OpenIngests = BTreeMap<NamespaceId, (u64, Instant)>;
+
+impl Admin {
+    /// Returns what [`Self::apply_restore`] would do now. It changes nothing, and needs no node.
+    pub async fn plan_restore(
+        &self,
+        options: &RestoreOptions,
+        report_progress: impl FnMut(usize),
+    ) -> Result<RestoreSummary> {
+        let permit_counts = self.check_snapshot(options.snapshot_id).await?;
+        let (job, permits) =
+            (self.create_job(options, BTreeSet::new()), Semaphore::new(TOTAL_PERMIT_COUNT));
+        let plan = async |namespace| {
+            let _permit = permits.acquire_many(permit_counts[&namespace]).await?;
+            Ok(self
+                .env
+                .spawn(TaskClass::Background, job.clone().restore_namespace(namespace, None))
+                .await?
+                .0)
+        };
+        let namespace_count = self.cluster_record.namespace_count;
+        run_phase(namespace_count, TOTAL_PERMIT_COUNT, report_progress, plan)
+            .await
+            .map(RestoreSummary::sum_counts)
+    }
+
+    /// Undoes the writes between the snapshot and the tool's start. Each namespace commits by itself,
+    /// and a later call replaces an interrupted one.
+    pub async fn apply_restore(
+        &self,
+        options: &RestoreOptions,
+        owners: &dyn Owners,
+    ) -> Result<RestoreSummary> {
+        let permit_counts = self.check_snapshot(options.snapshot_id).await?;
+        let ingests = Mutex::new(OpenIngests::new());
+        let result = self.run_ingests(options, owners, &permit_counts, &ingests).await;
+        let ingests = ingests.into_inner().expect("no thread panics");
+        let aborts = Vec::from_iter(
+            ingests
+                .iter()
+                .map(|(namespace, (id, _))| owners.send_step("ABORT", *namespace, vec![*id])),
+        );
+        // An ingest that stays open expires, or the next restore ends it.
+        let _ = timeout(ABORT_TIMEOUT, futures::future::join_all(aborts)).await;
+        result
+    }
+
+    /// Fails unless every namespace can be restored. Returns the permits that each one needs.
+    async fn check_snapshot(&self, id: u64) -> Result<BTreeMap<NamespaceId, u32>> {
+        EngineConfig { ledger_key: self.ledger_key, ..EngineConfig::default() }
+            .check_ledger_key(&self.cluster_record)?;
+        let mut permit_counts = BTreeMap::new();
+        for (namespace, manifest) in self.read_heads().await? {
+            let barrier = manifest.tree.barriers.iter().find(|barrier| barrier.id == id);
+            let barrier = (barrier.ok_or(IngestError::UnknownSnapshot))
+                .and_then(|barrier| check_restorable(&manifest, barrier.batch).map(|()| barrier))
+                .with_context(|| format!("namespace {namespace}"))?;
+            let permit_count = sum_changed_bytes(&manifest, barrier) / PERMIT_BYTES + 1;
+            permit_counts.insert(namespace, permit_count.min(MAX_PERMIT_COUNT) as u32);
+        }
+        Ok(permit_counts)
+    }
+
+    fn create_job(
+        &self,
+        options: &RestoreOptions,
+        early_writes: BTreeSet<Position>,
+    ) -> Arc<RestoreJob> {
+        Arc::new(RestoreJob {
+            options: options.clone(),
+            context: self.create_tree_context(),
+            cluster: self.cluster_record.clone(),
+            ledger_key: self.get_ledger_key(),
+            log_reader: LogReader::for_many_namespaces(&self.store, Priority::Commit),
+            early_writes,
+        })
+    }
+
+    /// Keeps the ingests that it has opened and not committed in `open_ingests`.
+    async fn run_ingests(
+        &self,
+        options: &RestoreOptions,
+        owners: &dyn Owners,
+        permit_counts: &BTreeMap<NamespaceId, u32>,
+        open_ingests: &Mutex<OpenIngests>,
+    ) -> Result<RestoreSummary> {
+        let (job_id, begin_times) = (self.env.next_u64(), (Instant::now(), self.env.get_unix_ms()));
+        let namespace_count = self.cluster_record.namespace_count;
+        let begin = async |namespace| {
+            let send_begin =
+                || owners.send_step("RESTORE", namespace, vec![job_id, options.snapshot_id]);
+            let mut reply = send_begin().await?;
+            if reply.0 == "busy" && options.aborts_import {
+                owners.send_step("ABORT", namespace, vec![reply.1]).await?;
+                reply = send_begin().await?;
+            }
+            let (state, ingest_id, remaining_ms) = reply;
+            ensure!(state == "open", "a bulk import is open; finish it, or pass --abort-import");
+            let ingest = (ingest_id, begin_times.0 + Duration::from_millis(remaining_ms));
+            open_ingests.lock().expect("no thread panics").insert(namespace, ingest);
+            Ok(ingest)
+        };
+        // A cancelled step could open an ingest whose ID nobody learns, so an error cancels none.
+        let report = |count| owners.report_progress("Opening", count);
+        let results =
+            run_phase(namespace_count, CONCURRENT_STEP_COUNT, report, async |namespace| {
+                Ok(begin(namespace).await)
+            })
+            .await?;
+        let ingests: Result<OpenIngests> =
+            results.into_iter().map(|(namespace, result)| Ok((namespace, result?))).collect();
+        let ingests = ingests.context("nothing was restored")?;
+        let ingest_ids = ingests.iter().map(|(namespace, (id, _))| (*namespace, *id)).collect();
+        let early_writes = owners
+            .fetch_early_writes(ingest_ids)
+            .await
+            .context("nothing was restored; run the command again")?;
+        let expiry_time =
+            ingests.values().map(|(_, time)| *time).min().expect("a cluster has a namespace");
+        limit_uploads(&self.env, &self.store, begin_times, expiry_time);
+
+        let (job, permits) =
+            (self.create_job(options, early_writes), Semaphore::new(TOTAL_PERMIT_COUNT));
+        let restore = async |namespace| {
+            let permit = permits.acquire_many(permit_counts[&namespace]).await?;
+            let target = IngestTarget { namespace, job_id, ingest_id: ingests[&namespace].0 };
+            let build = self.env.spawn(
+                TaskClass::Background,
+                job.clone().restore_namespace(namespace, Some(target)),
+            );
+            let (summary, request) =
+                timeout_at(expiry_time, build).await.map_err(|_| IngestError::Closed)??;
+            drop(permit);
+            let arguments = request.expect("the restore has a target").list_arguments();
+            let (state, ..) = owners.send_step("COMMIT", namespace, arguments).await?;
+            ensure!(state == "committed", "TIERKV INGEST COMMIT returned the state {state:?}");
+            open_ingests.lock().expect("no thread panics").remove(&namespace);
+            Ok(summary)
+        };
+        let report = |count| owners.report_progress("Restoring", count);
+        let summaries = run_phase(namespace_count, CONCURRENT_STEP_COUNT, report, restore).await;
+        summaries
+            .map(RestoreSummary::sum_counts)
+            .context("the restore is incomplete; run the command again")
+    }
+}
