@@ -18,7 +18,9 @@ use crate::confirmation::{Worker, refresh_witnesses};
 use crate::controller::Controller;
 use crate::error::ClusterError;
 use crate::feed::{follow_owners, serve_feeds};
-use crate::health::{challenge_peers_while_isolated, check_clock, watch_clock, watch_store_access};
+use crate::health::{
+    challenge_peers_while_isolated, check_clock, watch_clock, watch_links, watch_store_access,
+};
 use crate::local_node::LocalNode;
 use crate::lost_watches::LostWatches;
 use crate::membership::{
@@ -175,6 +177,7 @@ impl Cluster {
         ));
         running.spawn_task(watch_members(membership.clone(), get_live_count));
         running.spawn_task(watch_clock(health.clone(), is_clock_checked));
+        running.spawn_task(watch_links(health.clone()));
         running.spawn_task(challenge_peers_while_isolated(health.clone()));
         for method in [Method::Get, Method::Put] {
             running.spawn_task(watch_store_access(health.clone(), method));

@@ -44,7 +44,7 @@ mod statistics;
 mod status;
 mod transport;
 
-pub use clients::{ClearGuard, ClientSupport, FlushError, SlotHealth};
+pub use clients::{ClearGuard, ClientSupport, FlushError, KeyEstimate, SlotHealth};
 pub use cluster::{Cluster, ClusterContext};
 pub use config::ClusterConfig;
 pub use confirmation::{

@@ -15,9 +15,10 @@ use tierkv_runtime::{Task, TaskClass};
 use tierkv_store::Method;
 use tokio::sync::mpsc;
 
-use crate::clients::PeerReply;
+use crate::clients::{PeerReply, measure_usage};
 use crate::health::{
-    answer_store_check, create_pong, monitor_peers, probe_peer, watch_isolation, watch_slowness,
+    answer_link_check, answer_store_check, create_pong, monitor_peers, probe_peer, watch_isolation,
+    watch_slowness,
 };
 use crate::membership::Inbox;
 use crate::ownership::hand_over_namespace;
@@ -72,7 +73,11 @@ impl PeerService {
     fn handle_message(&mut self, origin: Origin, body: Body) {
         let parts = self.parts.clone();
         match body {
-            Body::Pong(_) | Body::Outcome(_) | Body::Report(_) | Body::ClearToken(_) => {
+            Body::Pong(_)
+            | Body::Outcome(_)
+            | Body::Report(_)
+            | Body::ClearToken(_)
+            | Body::Usage(_) => {
                 parts.membership.record_peer_reply();
                 parts.transport.deliver_reply(origin, body);
             }
@@ -116,6 +121,19 @@ impl PeerService {
             Body::LostWatches(list) => {
                 parts.lost_watches.receive_losses(list);
                 return Some(Body::Outcome(true));
+            }
+            Body::LinkFailure(()) => {
+                parts.membership.link_health.receive_report();
+                return Some(Body::Outcome(true));
+            }
+            Body::CheckLink(()) => {
+                let check = answer_link_check(parts.health.clone(), origin.sender.key);
+                self.start_task(origin, TaskClass::Control, check);
+            }
+            Body::MeasureUsage(()) => {
+                let parts = self.parts.clone();
+                let measurement = async move { Body::Usage(measure_usage(&parts.clients)) };
+                self.start_reply_task(origin, TaskClass::Control, measurement);
             }
             Body::Probe(key) => {
                 self.start_task(origin, TaskClass::Current, probe_peer(parts.health.clone(), key));
@@ -190,12 +208,20 @@ impl PeerService {
         class: TaskClass,
         handler: impl Future<Output = bool> + Send + 'static,
     ) {
+        self.start_reply_task(origin, class, async { Body::Outcome(handler.await) });
+    }
+
+    fn start_reply_task(
+        &mut self,
+        origin: Origin,
+        class: TaskClass,
+        handler: impl Future<Output = Body> + Send + 'static,
+    ) {
         let limit = RUNNING_REQUEST_LIMIT / if class == TaskClass::Current { 1 } else { 2 };
         if self.running_requests.len() < limit && self.running_requests.insert(origin) {
             let parts = self.parts.clone();
             self.request_tasks.push(self.parts.node.env.spawn(class, async move {
-                let outcome = handler.await;
-                parts.transport.reply(origin, Body::Outcome(outcome));
+                parts.transport.reply(origin, handler.await);
                 origin
             }));
         }

@@ -30,6 +30,8 @@ define_statistics! {
         upload_stall_seconds: f32 => Gauge,
         /// Whether this node is slow because it got no client traffic while its neighbors did.
         is_unreachable_for_clients: bool => Gauge,
+        /// Whether most other nodes cannot forward commands to this one.
+        is_unreachable_for_peers: bool => Gauge,
     }
 
     pub(crate) struct Counters {

@@ -153,6 +153,7 @@ pub(crate) fn get_statistics(parts: &Parts) -> ClusterStatistics {
         ..
     } = parts.membership.get_slowness_metrics();
     statistics.is_unreachable_for_clients = parts.membership.is_unreachable_for_clients();
+    statistics.is_unreachable_for_peers = parts.membership.link_health.is_unreachable();
     statistics.is_slow = parts.membership.get_local_member().state == NodeState::Slow;
     statistics.is_isolated = parts.membership.is_isolated();
     statistics.unserved_namespaces = parts.ownership.count_unserved_namespaces() as u64;

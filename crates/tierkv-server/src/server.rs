@@ -23,8 +23,9 @@ use crate::config::ServerConfig;
 use crate::connection::{
     LoadLimit, PollMonitor, RecentWrites, SlotReservations, WriteScheduler, create_commit_window,
 };
+use crate::entry_balance::{EntryConnections, balance_entry_connections};
 use crate::handlers::ClientInfo;
-use crate::link::{LinkDriver, LinkState, LinkTable, PlainBackend, accept_links};
+use crate::link::{LinkDriver, LinkState, LinkTable, PlainBackend, accept_links, probe_peer};
 use crate::monitoring::{
     KeySampler, ReadHistory, RecentInterval, SlowLog, WorkerMetrics, sample_statistics,
 };
@@ -60,6 +61,7 @@ pub struct Server {
     pub(crate) client_memory: MemoryPool,
     pub(crate) recent_writes: RecentWrites,
     pub(crate) links: LinkState,
+    pub(crate) entry_connections: Mutex<EntryConnections>,
     /// Orders the fetches that wait for room in the queue of the SSD.
     pub(crate) load_queue: tokio::sync::Mutex<()>,
     pub(crate) load_limit: Arc<LoadLimit>,
@@ -116,6 +118,7 @@ impl Server {
             refused_connection_count: AtomicU64::new(0),
             last_client_id: AtomicU64::new(0),
             clients: Mutex::default(),
+            entry_connections: Mutex::default(),
             read_history: Mutex::default(),
             recent_interval: Mutex::default(),
             key_sampler: KeySampler::default(),
@@ -125,6 +128,9 @@ impl Server {
             settings: SettingsState::new(std::mem::take(&mut config.settings)),
             config,
         });
+        server
+            .env
+            .spawn_detached(TaskClass::Control, balance_entry_connections(Arc::downgrade(&server)));
         server.env.spawn_detached(TaskClass::Control, sample_statistics(Arc::downgrade(&server)));
         server
     }
@@ -154,7 +160,7 @@ impl Server {
         let network = self.cluster.get_link_support().get_network();
         let (links, buffer_pool) = Default::default();
         let driver = drive_links(&links, &buffer_pool);
-        Ok(Arc::new_cyclic(|worker| Worker {
+        let worker = Arc::new_cyclic(|worker| Worker {
             links: Mutex::new(links),
             _link_listener: self.env.spawn(
                 TaskClass::Current,
@@ -167,7 +173,11 @@ impl Server {
             commit_window: create_commit_window(self.config.write_timeout.get()),
             buffer_pool,
             poll_monitor: PollMonitor::start(&self.env),
-        }))
+        });
+        let weak_worker = Arc::downgrade(&worker);
+        let prober = move |peer| probe_peer(weak_worker.clone(), peer).boxed();
+        self.cluster.get_link_support().set_prober(Box::new(prober));
+        Ok(worker)
     }
 
     /// Returns once `TIERKV DRAIN` has handed over this node's namespaces.

@@ -4,8 +4,10 @@ mod flush;
 mod owner_changes;
 mod redirect;
 mod slot_health;
+mod usage;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -16,6 +18,8 @@ pub use self::flush::{ClearGuard, FlushError};
 use self::owner_changes::OwnerChanges;
 pub(crate) use self::owner_changes::record_slot_map;
 pub use self::slot_health::SlotHealth;
+pub use self::usage::KeyEstimate;
+pub(crate) use self::usage::{NodeUsage, measure_usage};
 use crate::local_node::LocalNode;
 use crate::membership::Membership;
 use crate::ownership::Ownership;
@@ -30,6 +34,8 @@ pub(crate) struct ClientState {
     owner_changes: Mutex<OwnerChanges>,
     clears: flush::Clears,
     liveness: redirect::LivenessCache,
+    estimate_cache: usage::EstimateCache,
+    entry_connection_count: AtomicU64,
 }
 
 impl ClientState {
@@ -47,6 +53,8 @@ impl ClientState {
             owner_changes,
             clears: Default::default(),
             liveness: Default::default(),
+            estimate_cache: Default::default(),
+            entry_connection_count: Default::default(),
         }
     }
 }

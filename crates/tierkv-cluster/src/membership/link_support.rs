@@ -4,9 +4,8 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use tokio_rustls::{TlsAcceptor, TlsConnector};
-
 use tierkv_format::FeatureSet;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::member::{Member, STATE_CHANGE_BITS};
 use super::state::Membership;
@@ -81,6 +80,11 @@ impl LinkSupport<'_> {
         transport
             .tls_configs
             .get_configs(key.map(|key| blake3::derive_key("tierkv peer link key pair", key)))
+    }
+
+    pub(crate) fn find_live_member(self, identity: LinkIdentity) -> Option<Arc<Member>> {
+        let member = self.0.get_member(identity.node_key)?;
+        (member.is_live() && self.is_current(identity)).then_some(member)
     }
 
     pub(crate) fn create_link_peer(self, member: &Member) -> LinkPeer {

@@ -17,15 +17,17 @@ use super::registration_lease::RegistrationLease;
 use super::registry::StoredRegistration;
 use super::view::View;
 use crate::hash::NodeKey;
+use crate::health::LinkHealth;
 use crate::local_node::LocalNode;
 use crate::transport::{SlownessMetrics, Transport};
 
 pub(crate) struct Membership {
-    pub(super) node: Arc<LocalNode>,
-    pub(super) transport: Arc<Transport>,
+    pub node: Arc<LocalNode>,
+    pub transport: Arc<Transport>,
 
     pub(super) view: Mutex<View>,
     pub(super) view_changed: Notify,
+    pub link_health: LinkHealth,
     /// For each namespace, the highest commit sequence that is known to have been published.
     known_sequences: Box<[AtomicU64]>,
 
@@ -60,6 +62,7 @@ impl Membership {
         Self {
             view: Mutex::new(view),
             view_changed: Notify::new(),
+            link_health: LinkHealth::default(),
             known_sequences: node.list_namespaces().map(|_| AtomicU64::new(0)).collect(),
             health: Mutex::new(health),
             incarnation: CurrentIncarnation::default(),

@@ -44,7 +44,7 @@ pub(crate) struct Message {
     pub sequence: u64,
     #[prost(
         oneof = "Body",
-        tags = "4, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 55, 56, 70"
+        tags = "4, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 55, 56, 70, 71, 72, 73, 74"
     )]
     pub body: Option<Body>,
 }
@@ -97,6 +97,16 @@ pub(crate) enum Body {
     ClearToken(ClearToken),
     #[prost(message, tag = "70")]
     LostWatches(LostWatchList),
+    /// A peer link from the sender to the recipient has failed.
+    #[prost(message, tag = "71")]
+    LinkFailure(()),
+    /// Asks whether the recipient can open a peer link to the sender.
+    #[prost(message, tag = "72")]
+    CheckLink(()),
+    #[prost(message, tag = "73")]
+    MeasureUsage(()),
+    #[prost(message, tag = "74")]
+    Usage(crate::clients::NodeUsage),
 }
 
 /// Keys whose watch has ended with its connection.

@@ -7,10 +7,11 @@ use tierkv_commands::{Arguments, GlobPattern, ReplyWriter, parse_integer};
 use tierkv_runtime::TaskClass;
 use tokio::sync::oneshot;
 
-use super::{HandlerResult, Refusal, Session, get_keyword, refuse_subcommand};
+use super::{Flow, HandlerResult, Refusal, Session, get_keyword, refuse_subcommand};
 use crate::connection::Request;
 use crate::failure::Failure;
 use crate::monitoring::HotKeys;
+use crate::monitoring::list_info_sections;
 use crate::security::UserRole;
 
 /// Settings that Redis tools ask for.
@@ -142,6 +143,15 @@ impl Session {
             }
             Ok(reply)
         }))
+    }
+
+    pub(super) fn start_info(&mut self, request: &Request<'_>) -> Flow {
+        let (sections, port) = (list_info_sections(request.arguments.skip(1)), self.port);
+        self.start_behind_barrier(request, |worker, protocol| async move {
+            let (text, mut reply) = (worker.server.fetch_info(&sections, port).await, Vec::new());
+            ReplyWriter::new(&mut reply, protocol).write_verbatim(text);
+            Ok(reply)
+        })
     }
 
     pub(super) fn start_tierkv_command(&mut self, request: &Request<'_>) -> HandlerResult {

@@ -272,6 +272,7 @@ impl Session {
             CommandId::DbSize | CommandId::Keys => self.start_full_scan(request),
             CommandId::FlushAll | CommandId::FlushDb => self.start_flush(request),
             CommandId::Tierkv => self.start_tierkv_command(request),
+            CommandId::Info => Ok(self.start_info(request)),
             CommandId::Config => self.start_config_command(request),
             _ => {
                 self.run_immediate_command(request)?;
@@ -289,11 +290,6 @@ impl Session {
             CommandId::Client => self.run_client_command(arguments)?,
             CommandId::Cluster => self.run_cluster_command(arguments)?,
             CommandId::SlowLog => self.run_slowlog_command(arguments)?,
-            CommandId::Info => {
-                let text =
-                    self.worker.server.render_info(arguments.skip(1), self.port == Port::Proxy);
-                self.get_writer().write_verbatim(text);
-            }
             CommandId::Command => {
                 tierkv_commands::execute_command_introspection(arguments, &mut self.get_writer());
             }

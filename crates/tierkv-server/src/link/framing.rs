@@ -29,6 +29,9 @@ pub(super) struct RequestTrailer {
     /// The owner starts no further command of this link.
     #[prost(fixed64, optional, tag = 6)]
     pub fenced_link_id: Option<u64>,
+    /// The owner returns the body as the response.
+    #[prost(bool, tag = 15)]
+    pub is_echo: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, prost::Message)]

@@ -227,13 +227,16 @@ impl InboundEnd {
         self.check_incarnations()?;
         let Registration { server, link, .. } = &self.registration;
         while let Some((trailer, body)) = take_frame(input, link.version)? {
-            let RequestTrailer { number, clock_offset, fenced_link_id } = trailer;
+            let RequestTrailer { number, clock_offset, fenced_link_id, is_echo } = trailer;
             fenced_link_id.into_iter().for_each(|link_id| server.links.fence_link(link_id));
             self.request_count += u64::from(number > 0);
-            if !body.is_empty() {
+            if !body.is_empty() && !is_echo {
                 self.handler.handle_request(InboundRequest { number, body, clock_offset }, context);
             } else if number > 0 {
-                link.send_response(number, |_| true);
+                link.send_response(number, |buffer| {
+                    buffer.extend_from_slice(&body);
+                    true
+                });
             }
             if self.is_output_full()? {
                 return Ok(true);

@@ -13,6 +13,7 @@ mod mailbox;
 mod message;
 mod outbound;
 mod outbound_end;
+mod probe;
 mod shim;
 mod table;
 
@@ -31,6 +32,7 @@ pub(crate) use self::message::{
     ArrivalTimes, CommandResult, ForwardedCommand, Message, Outcome, Response,
 };
 pub(crate) use self::outbound::Link;
+pub(crate) use self::probe::probe_peer;
 pub(crate) use self::shim::MessageLink;
 pub(crate) use self::table::LinkTable;
 

@@ -120,6 +120,30 @@ impl Link {
         tag: u64,
         encode: impl FnOnce(&mut Vec<u8>),
     ) -> Result<(), LinkError> {
+        self.add_request(sink, tag, RequestTrailer::default(), encode)
+    }
+
+    /// Like [`Self::send_probe`], with `byte_count` bytes in each direction unless the link is legacy.
+    pub(super) fn send_echo(
+        &self,
+        sink: Arc<dyn ResponseSink>,
+        byte_count: usize,
+    ) -> Result<(), LinkError> {
+        if self.version == LinkVersion::Legacy {
+            return self.send_probe(sink, 0);
+        }
+        let trailer = RequestTrailer { is_echo: true, ..Default::default() };
+        self.add_request(sink, 0, trailer, |buffer| buffer.resize(buffer.len() + byte_count, 0))
+    }
+
+    #[inline]
+    fn add_request(
+        &self,
+        sink: Arc<dyn ResponseSink>,
+        tag: u64,
+        trailer: RequestTrailer,
+        encode: impl FnOnce(&mut Vec<u8>),
+    ) -> Result<(), LinkError> {
         let (mut state, send_ns) = (self.state.lock(), read_clock(self.clock_origin));
         if matches!(state.phase, Phase::Closed) {
             return Err(LinkError::NotSent);
@@ -127,7 +151,7 @@ impl Link {
         let request = UnansweredRequest { sink, tag, send_ns, sequence: state.request_count };
         let number = state.unanswered.insert(request) as u64 + 1;
         state.request_count += 1;
-        state.add_frame(RequestTrailer { number, ..Default::default() }, send_ns, encode);
+        state.add_frame(RequestTrailer { number, ..trailer }, send_ns, encode);
         self.waker.schedule_poll();
         Ok(())
     }

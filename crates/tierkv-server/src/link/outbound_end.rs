@@ -67,7 +67,10 @@ impl OutboundEnd {
             match (timeout_at(check_time, &mut connection).await, self.check_peer()) {
                 (Ok(result), _) => break result,
                 (Err(_), Err(error)) => break Err(error),
-                (Err(_), Ok(())) if check_time == deadline => link.expire_waiting_requests(),
+                (Err(_), Ok(())) if check_time == deadline => {
+                    link.expire_waiting_requests();
+                    server.cluster.get_link_support().report_failure(self.peer);
+                }
                 (Err(_), Ok(())) => {}
             }
         };
@@ -137,6 +140,7 @@ impl OutboundEnd {
     pub fn record_failure(&self, error: &io::Error) {
         if !self.link.is_closed() {
             record_probe("server.link_failed");
+            self.server.cluster.get_link_support().report_failure(self.peer);
             tracing::debug!(address = %self.peer.address, %error, "outbound peer link failed");
         }
     }

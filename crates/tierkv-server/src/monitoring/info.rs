@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 use std::fmt::{Display, Write};
 
+use tierkv_cluster::KeyEstimate;
 use tierkv_commands::Arguments;
 
 use super::status::ProcessStatistics;
+use crate::Port;
 use crate::server::Server;
 
 /// Clients choose commands by this version. It is the first with the `HEXPIRE` family.
@@ -31,29 +33,42 @@ pub(crate) fn get_mode_name(is_proxy: bool) -> &'static str {
     if is_proxy { "standalone" } else { "cluster" }
 }
 
+/// Lists the sections that the arguments of `INFO` select.
+pub(crate) fn list_info_sections(requested: Arguments<'_>) -> Vec<&'static str> {
+    let is_requested =
+        |name: &str| requested.iter().any(|other| other.eq_ignore_ascii_case(name.as_bytes()));
+    let includes_all = is_requested("all") || is_requested("everything");
+    let includes_default = requested.is_empty() || is_requested("default");
+    let sections = SECTIONS.into_iter().filter(|(name, is_default)| {
+        includes_all || (*is_default && includes_default) || is_requested(name)
+    });
+    sections.map(|(name, _)| name).collect()
+}
+
 impl Server {
-    pub(crate) fn render_info(&self, requested: Arguments<'_>, is_proxy: bool) -> String {
-        let is_requested =
-            |name: &str| requested.iter().any(|other| other.eq_ignore_ascii_case(name.as_bytes()));
-        let includes_all = is_requested("all") || is_requested("everything");
-        let includes_default = requested.is_empty() || is_requested("default");
-        let mut sections = Vec::new();
-        for (name, is_default) in SECTIONS {
-            if includes_all || (is_default && includes_default) || is_requested(name) {
-                let mut text = format!("# {name}\r\n");
-                self.visit_info_fields(name, is_proxy, &mut |field, value| {
-                    let _ = write!(text, "{field}:{value}\r\n");
-                });
-                sections.push(text);
-            }
-        }
-        sections.join("\r\n")
+    /// `Keyspace` describes the keys that `port` serves. All other sections describe this node.
+    pub(crate) async fn fetch_info(&self, sections: &[&str], port: Port) -> String {
+        let support = self.cluster.get_client_support();
+        let keys = match port {
+            _ if !sections.contains(&"Keyspace") => KeyEstimate::default(),
+            Port::Cluster => support.estimate_owned_keys(),
+            Port::Proxy | Port::Shard => support.estimate_all_keys().await,
+        };
+        let render_section = |name: &&str| {
+            let mut text = format!("# {name}\r\n");
+            self.visit_info_fields(name, port == Port::Proxy, keys, &mut |field, value| {
+                let _ = write!(text, "{field}:{value}\r\n");
+            });
+            text
+        };
+        Vec::from_iter(sections.iter().map(render_section)).join("\r\n")
     }
 
     fn visit_info_fields(
         &self,
         section: &str,
         is_proxy: bool,
+        keys: KeyEstimate,
         add: &mut dyn FnMut(&str, &dyn Display),
     ) {
         match section {
@@ -122,14 +137,8 @@ impl Server {
             }
             "Cluster" => add("cluster_enabled", &u8::from(!is_proxy)),
             "Keyspace" => {
-                let namespaces = self.get_namespace_statistics();
-                let key_count: u64 =
-                    namespaces.iter().map(|namespace| namespace.estimated_key_count).sum();
+                let KeyEstimate { key_count, expiring_key_count: expiring_count, .. } = keys;
                 if key_count > 0 {
-                    let namespaces = self.cluster.list_owned_namespaces();
-                    let expiring_counts =
-                        namespaces.iter().map(|namespace| namespace.estimate_expiring_key_count());
-                    let expiring_count = key_count.min(expiring_counts.sum());
                     // Exporters parse the first three fields by position. An `avg_ttl` of 0 means unknown.
                     add(
                         "db0",

@@ -13,7 +13,7 @@ mod tiers;
 
 pub(crate) use hot_keys::{HotKeys, KeySampler};
 pub(crate) use http::serve_http;
-pub(crate) use info::{COMPATIBLE_REDIS_VERSION, get_mode_name};
+pub(crate) use info::{COMPATIBLE_REDIS_VERSION, get_mode_name, list_info_sections};
 pub(crate) use metrics::{ClientLabel, CommandLabel, LatencyRecorder, WorkerMetrics};
 pub(crate) use recent::RecentInterval;
 pub(crate) use slow_log::SlowLog;

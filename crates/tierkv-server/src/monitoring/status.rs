@@ -32,6 +32,8 @@ define_statistics! {
         connection_limit: usize => Gauge,
         /// Links on which other nodes forward commands to this one.
         inbound_peer_links: usize => Gauge,
+        /// 1 for each live node to which this node's links keep failing.
+        unreachable_peers: BTreeMap<String, u64> => Gauge.with_name("peer_unreachable").with_label("peer"),
         /// Client connections accepted.
         connections_total: u64 => Counter,
         /// Connections refused because of `max_connections`.
@@ -103,6 +105,7 @@ impl Server {
         for (_, tier, histogram) in metrics.get_histograms() {
             *commands_total_by_tier.entry(tier).or_default() += histogram.get_count();
         }
+        let unreachable_peers = self.cluster.get_link_support().list_unreachable_peers();
         ServerStatistics {
             uptime_seconds: self.start_time.elapsed().as_secs(),
             is_ready: self.check_readiness().is_ok(),
@@ -112,6 +115,7 @@ impl Server {
             abandoned_connections: Arc::strong_count(&self.abandonment_token) - 1,
             connection_limit: self.config.max_connections.get(),
             inbound_peer_links: self.links.count_inbound_links(),
+            unreachable_peers: unreachable_peers.into_iter().map(|node_id| (node_id, 1)).collect(),
             connections_total: self.last_client_id.load(Ordering::Relaxed),
             refused_connections_total: self.refused_connection_count.load(Ordering::Relaxed),
             client_buffer_bytes: self.client_memory.get_used_bytes(),

@@ -78,7 +78,7 @@ pub(crate) async fn watch_slowness(context: Arc<HealthContext>) {
         let neighbors = window.get_neighbor_median();
         let neighbor_idle_ratio = neighbors.map_or(1.0, |median| median.idle_namespace_ratio);
         let is_unreachable = reachability.update(traffic, neighbor_idle_ratio, now);
-        let classification = match is_unreachable {
+        let classification = match is_unreachable || membership.link_health.is_unreachable() {
             true => Classification::Outlier,
             false => Classification::from_window(&window),
         };
@@ -90,7 +90,7 @@ pub(crate) async fn watch_slowness(context: Arc<HealthContext>) {
                 record_probe("cluster.slow_node_ejected");
                 if is_unreachable {
                     tracing::warn!("clients use this node's neighbors, but do not reach this node");
-                } else {
+                } else if !membership.link_health.is_unreachable() {
                     let local = window.get_lasting();
                     tracing::warn!(
                         ?local,

@@ -1,6 +1,7 @@
 //! The task of one client connection, which alternates between its input, its commands and its output.
 
 mod pipeline_refusal;
+mod rebalance;
 mod timers;
 
 use std::future::poll_fn;
@@ -15,6 +16,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, timeout};
 
 use self::pipeline_refusal::PipelineRefusal;
+use self::rebalance::Rebalance;
 use self::timers::Timers;
 use super::batch_runner::{BatchRunner, Budget, Stall};
 use super::input::STREAMING_CAPACITY;
@@ -22,6 +24,7 @@ use super::limits::{DEFAULT_LIMITS, RESTRICTED_LIMITS, select_limits};
 use super::output::Output;
 use super::reader::Reader;
 use super::{CONNECTION_OVERHEAD_BYTES, LoadGate, PeerState, Transport, resize_reservation};
+use crate::entry_balance::EntryRegistration;
 use crate::failure::Failure;
 use crate::handlers::Session;
 use crate::monitoring::{ClientLabel, CommandLabel};
@@ -41,6 +44,8 @@ pub(crate) struct Connection<T> {
     runner: BatchRunner,
     session: Session,
     output: Output,
+    /// Absent on the direct port.
+    rebalance: Option<Rebalance>,
     /// Present once the client has closed the connection with an unanswered write.
     abandonment_token: Option<Arc<()>>,
     /// Present once no further command runs.
@@ -68,6 +73,8 @@ impl<T: Transport> Connection<T> {
             reader: Reader::new(&transport, connect_time),
             transport,
             output: Output::default(),
+            rebalance: (port != Port::Cluster)
+                .then(|| Rebalance::new(EntryRegistration::new(worker.server.clone()))),
             abandonment_token: None,
             pipeline_refusal: None,
             timers: Timers::new(&worker.server, session.write_gate.get_incarnation()),

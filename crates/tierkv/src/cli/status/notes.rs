@@ -27,7 +27,12 @@ fn list_entries(value: &Value) -> impl Iterator<Item = (&String, &Value)> {
 
 fn add_machine_notes(statistics: &Value, notes: &mut Vec<String>) {
     let cluster = &statistics["cluster"];
-    if cluster["is_slow"] == true {
+    for (peer, _) in list_entries(&statistics["server"]["unreachable_peers"]) {
+        notes.push(format!("it cannot forward to node {peer}; check TCP to that node's peer port"));
+    }
+    if cluster["is_unreachable_for_peers"] == true {
+        notes.push("other nodes cannot forward to it; check TCP to its peer port".into());
+    } else if cluster["is_slow"] == true {
         notes.push("it is much slower than its neighbors, and hands over its namespaces".into());
     }
     if cluster["is_isolated"] == true {

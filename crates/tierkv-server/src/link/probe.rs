@@ -1,0 +1,32 @@
+//! Tests the whole path to a peer, when that peer asks whether it can be reached.
+
+use std::future::poll_fn;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use tierkv_cluster::LinkPeer;
+use tokio::time::timeout;
+
+use super::driver::LinkWaker;
+use super::outbound_end::OutboundEnd;
+use super::{Link, LinkEvent, Mailbox};
+use crate::worker::Worker;
+
+const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Several full packets in each direction, because a path can lose only those.
+const ECHO_BYTES: usize = 32 << 10;
+
+/// Uses a new link, because a firewall may pass only established connections.
+pub(crate) async fn probe_peer(worker: Weak<Worker>, peer: LinkPeer) -> bool {
+    let Some(worker) = worker.upgrade() else { return false };
+    let waker = LinkWaker::new(worker.links.lock().get_driver_queue());
+    let (link, mailbox) = (Arc::new(Link::new(&worker, peer, waker)), Arc::<Mailbox>::default());
+    let exchange_echo = async {
+        OutboundEnd::new(worker.server.clone(), link.clone(), peer).establish_link().await;
+        link.send_echo(mailbox.clone(), ECHO_BYTES).ok()?;
+        Some(poll_fn(|context| mailbox.poll_event(context)).await)
+    };
+    let result = timeout(PROBE_TIMEOUT, exchange_echo).await;
+    link.close();
+    matches!(result, Ok(Some((_, LinkEvent::Response { .. }))))
+}

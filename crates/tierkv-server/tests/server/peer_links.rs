@@ -1,0 +1,117 @@
+//! Idle and failing peer links, and what an entry node reports about the other nodes.
+
+use std::time::Duration;
+
+use serde_json::json;
+use tierkv_server::Port;
+use tokio::time::{Instant, sleep};
+
+use crate::client::Client;
+use crate::harness::{Deployment, Node, wait_until};
+
+fn count_namespaces(node: &Node) -> usize {
+    node.cluster.list_owned_namespaces().len()
+}
+
+/// Fetches keys of all namespaces for `duration`, and returns the number of failed fetches.
+async fn count_failed_fetches(client: &mut Client, duration: Duration) -> usize {
+    let keys = Vec::from_iter((0..40).map(|index| index.to_string())).join(" ");
+    let (end_time, mut failure_count) = (Instant::now() + duration, 0);
+    while Instant::now() < end_time {
+        failure_count += usize::from(!client.call(&format!("MGET {keys}")).await.starts_with('*'));
+        sleep(Duration::from_millis(200)).await;
+    }
+    failure_count
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_link_closes_unless_it_has_a_watch() {
+    let [entry, first, second] = Deployment::default().start_nodes().await;
+    let (mut client, watched_key) = (entry.connect_to_port(Port::Proxy), second.find_owned_key());
+    let read = format!("GET {}", first.find_owned_key());
+    let count_links =
+        || [&first, &second].map(|node| node.server.get_statistics().inbound_peer_links);
+    client.check_pipeline(&[(&read, "$null"), (&format!("WATCH {watched_key}"), "+OK")]).await;
+    sleep(Duration::from_secs(50)).await;
+    assert_eq!(count_links(), [1, 1]);
+    sleep(Duration::from_secs(20)).await;
+    assert_eq!(count_links(), [0, 1]);
+    let write = format!("INCR {watched_key}");
+    let steps = [("MULTI", "+OK"), (&write, "+QUEUED"), ("EXEC", "*[:1]"), (&read, "$null")];
+    client.check_pipeline(&steps).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn unreachable_owner_has_no_namespaces_until_its_links_work() {
+    let deployment = Deployment::default();
+    let [entry, other, owner] = deployment.start_nodes().await;
+    for peer in [&entry, &other] {
+        deployment.network.block_streams(peer.peer_address, owner.peer_address);
+    }
+    let mut client = entry.connect_to_port(Port::Proxy);
+    assert_ne!(count_failed_fetches(&mut client, Duration::from_secs(12)).await, 0);
+    assert_eq!(count_failed_fetches(&mut client, Duration::from_secs(40)).await, 0);
+    assert!(owner.cluster.get_statistics().is_unreachable_for_peers);
+    assert_eq!(count_namespaces(&owner), 0);
+    deployment.network.heal();
+    wait_until(|| count_namespaces(&owner) > 0).await;
+    assert!(!owner.cluster.get_statistics().is_unreachable_for_peers);
+}
+
+/// Blocks all streams from the first `broken_count` nodes.
+async fn check_that_no_node_is_ejected(broken_count: usize) {
+    let deployment = Deployment::default();
+    let nodes: [Node; 3] = deployment.start_nodes().await;
+    for source in &nodes[..broken_count] {
+        for destination in &nodes {
+            deployment.network.block_streams(source.peer_address, destination.peer_address);
+        }
+    }
+    count_failed_fetches(&mut nodes[0].connect_to_port(Port::Proxy), Duration::from_secs(30)).await;
+    let unreachable_peers = &nodes[0].server.get_status()["server"]["unreachable_peers"];
+    assert_eq!(*unreachable_peers, json!({"node-1": 1, "node-2": 1}));
+    // The responses of a single broken node are lost too, so it is unreachable itself.
+    for node in &nodes[usize::from(broken_count == 1)..] {
+        assert!(!node.cluster.get_statistics().is_slow, "{} is ejected", node.address);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn broken_entry_node_names_its_peers_but_ejects_none() {
+    check_that_no_node_is_ejected(1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn links_that_fail_everywhere_eject_no_node() {
+    check_that_no_node_is_ejected(3).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "is ejected")]
+async fn planted_no_control_probe_ejects_a_node() {
+    tierkv_runtime::instrument::plant_bug(Some("no_control_probe"));
+    check_that_no_node_is_ejected(3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn info_counts_the_keys_that_the_port_serves() {
+    let deployment = Deployment::default();
+    let [entry, first, second] = deployment.start_nodes().await;
+    let mut client = entry.connect_to_port(Port::Proxy);
+    for (node, option) in [(&entry, ""), (&first, " EX 1000"), (&second, "")] {
+        assert_eq!(client.call(&format!("SET {} 1{option}", node.find_owned_key())).await, "+OK");
+    }
+    for (port, expected) in [
+        (Port::Proxy, "db0:keys=3,expires=1,"),
+        (Port::Shard, "db0:keys=3,expires=1,"),
+        (Port::Cluster, "db0:keys=1,expires=0,"),
+    ] {
+        let info = entry.connect_to_port(port).call("INFO").await;
+        assert!(info.contains(expected), "{info}");
+    }
+    sleep(Duration::from_secs(1)).await;
+    deployment.network.partition(&[entry.peer_address], &[first.peer_address, second.peer_address]);
+    let (start_time, expected_count) = (Instant::now(), 4 / count_namespaces(&entry));
+    assert!(client.call("INFO keyspace").await.contains(&format!("db0:keys={expected_count},")));
+    assert!(start_time.elapsed() < Duration::from_millis(300));
+}
