@@ -18,9 +18,10 @@ use crate::state::Lua;
 
 /// The number of instructions between two checks of the budget.
 const HOOK_INTERVAL: c_int = 200;
-/// The same once a large string or table exists, with which one instruction can take milliseconds.
-const SHORT_HOOK_INTERVAL: c_int = 10;
-const LARGE_BLOCK_BYTES: usize = 256 << 10;
+/// One instruction can scan a whole string or table. So once a large one exists, the interval shrinks
+/// until the instructions between two checks can scan at most [`MAX_UNCHECKED_BYTES`].
+const LARGE_BLOCK_BYTES: usize = 64 << 10;
+const MAX_UNCHECKED_BYTES: usize = 8 << 20;
 /// The number of other steps between two checks of the budget.
 const MAX_UNCHECKED_STEP_COUNT: usize = 2000;
 
@@ -127,6 +128,17 @@ impl Context {
         if status == 0 { Ok(()) } else { Err(self.abort.take().unwrap_or(Abort::Memory)) }
     }
 
+    /// It applies to the main thread, and to the coroutines that it creates later.
+    pub fn limit_hook_interval(&self, instruction_count: c_int) {
+        let thread = self.main_thread.get();
+        // SAFETY: both calls only access fields of the state.
+        unsafe {
+            if instruction_count < ffi::lua_gethookcount(thread) {
+                ffi::lua_sethook(thread, Some(run_hook), ffi::LUA_MASKCOUNT, instruction_count);
+            }
+        }
+    }
+
     /// Returns from [`Self::run_guarded`].
     #[cold]
     pub fn abort_script(&self, abort: Abort) -> ! {
@@ -179,7 +191,7 @@ unsafe extern "C" fn resize_block(
     old_size: usize,
     new_size: usize,
 ) -> *mut c_void {
-    // SAFETY: Lua passes the arguments of `lua_Alloc`. Both Lua calls only set fields of the state.
+    // SAFETY: Lua passes the arguments of `lua_Alloc`. `lua_gc` only sets a field of the state.
     unsafe {
         let context = &*context.cast::<Context>();
         let new_block = context.heap.resize_block(block.cast(), old_size, new_size);
@@ -195,8 +207,9 @@ unsafe extern "C" fn resize_block(
         {
             ffi::lua_gc(main_thread, ffi::LUA_GCRESTART, 0);
         }
-        if new_size >= LARGE_BLOCK_BYTES && !context.has_large_block.replace(true) {
-            ffi::lua_sethook(main_thread, Some(run_hook), ffi::LUA_MASKCOUNT, SHORT_HOOK_INTERVAL);
+        if new_size >= LARGE_BLOCK_BYTES {
+            context.has_large_block.set(true);
+            context.limit_hook_interval((MAX_UNCHECKED_BYTES / new_size).max(1) as c_int);
         }
         new_block.cast()
     }

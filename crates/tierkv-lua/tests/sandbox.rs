@@ -133,6 +133,21 @@ fn slow_instructions_count_by_their_cpu_time() {
 }
 
 #[test]
+fn budget_is_checked_after_each_instruction_beside_a_large_string() {
+    let body = "local s = string.rep('x', 9e6) for i = 1, COUNT do end";
+    for script in [body.to_owned(), format!("coroutine.wrap(function() {body} end)()")] {
+        let count_steps = |iteration_count: &str| {
+            let mut budget = Budget::default();
+            // The CPU time must not decide the count.
+            budget.add_steps(MAX_STEP_COUNT / 2);
+            run_with_budget(&script.replace("COUNT", iteration_count), &mut budget);
+            budget.get_step_count()
+        };
+        assert_eq!(count_steps("5") - count_steps("2"), 3, "{script}");
+    }
+}
+
+#[test]
 fn memory_is_limited_and_garbage_is_reused() {
     assert_failures(
         MEMORY_ERROR,

@@ -34,6 +34,10 @@ const OPTIONAL_LIBRARIES: [(&str, PushLibrary); 6] = [
 pub(crate) fn open_libraries(lua: Lua<'_>, code: &[u8]) {
     let is_named = |name: &str| memchr::memmem::find(code, name.as_bytes()).is_some();
     let (top, may_compute_names) = (lua.get_top(), is_named("_G") || is_named("loadstring"));
+    if may_compute_names || is_named("coroutine") {
+        // The interval of a running coroutine cannot shrink when it creates a large string.
+        lua.context.limit_hook_interval(1);
+    }
     base::open_library(lua);
     strings::open_library(lua);
     lua.push_copy(GLOBALS_INDEX);
