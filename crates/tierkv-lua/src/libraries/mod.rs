@@ -51,6 +51,11 @@ pub(crate) fn open_libraries(lua: Lua<'_>, code: &[u8]) {
     lua.set_field("server");
     lua.push_field(GLOBALS_INDEX, "server");
     lua.set_field("redis");
+    // Without these entries, each call could rehash the globals.
+    for name in ["KEYS", "ARGV"] {
+        lua.push_boolean(false);
+        lua.set_field(name);
+    }
     base::protect_globals(lua);
     lua.set_top(top);
 }
