@@ -26,8 +26,11 @@ async fn every_command_checks_the_role() {
     let (mut anonymous, mut reader) = (node.connect(), node.connect());
     reader.call("AUTH reader read-secret").await;
     for command in COMMANDS.iter().filter(|command| command.role != Role::Anonymous) {
-        let text =
+        let mut text =
             command.name.to_owned() + &" 1".repeat(usize::from(command.arity.unsigned_abs()) - 1);
+        if command.is_script() {
+            text += " key";
+        }
         anonymous.check_pipeline(&[(&text, "-NOAUTH")]).await;
         if command.kind == CommandKind::Write || command.role > Role::Read {
             reader.check_pipeline(&[(&text, "-NOPERM")]).await;
