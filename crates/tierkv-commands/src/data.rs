@@ -167,9 +167,12 @@ impl WriteContext<'_> {
     }
 
     /// Like [`Self::update_string`], for an `editor` of `old`. Without a change, it writes nothing.
-    fn edit_string(&mut self, old: &OldValue, editor: &StringEditor<'_>) -> CommandResult {
+    fn edit_string(&mut self, old: &OldValue, editor: &mut StringEditor<'_>) -> CommandResult {
         if editor.has_changes() {
-            self.update_string(old, editor.get_value())?;
+            match editor.create_patch() {
+                Some(patch) => self.keyspace.patch_record(self.arguments.get(1), patch),
+                None => self.update_string(old, editor.get_value())?,
+            }
             // Edits of strings belong to the same stored feature as collections.
             if old.is_present() && self.keyspace.allows_collections() {
                 self.keyspace.record_edit(self.arguments.get(1), Some(editor));

@@ -116,7 +116,8 @@ impl dyn Keyspace + '_ {
                 self.put(key, kind, Expiry { key_ms, earliest_field_ms }, &bytes);
             }
             ValueUpdate::Paged(value) => {
-                self.put_paged(key, Expiry { key_ms, ..Expiry::NEVER }, value)
+                let earliest_field_ms = value.get_earliest_field_ms();
+                self.put_paged(key, Expiry { key_ms, earliest_field_ms }, value)
             }
             ValueUpdate::Patch(patch) => self.patch_record(key, RecordPatch::Value(patch)),
         }

@@ -35,6 +35,16 @@ pub trait Editor {
     fn append_changes(&self, bytes: &mut Vec<u8>, max_bytes: usize) -> bool;
 }
 
+/// Is [`Editor::append_changes`] for an editor that holds its `changes` encoded.
+#[inline]
+pub(crate) fn append_within_limit(bytes: &mut Vec<u8>, changes: &[u8], max_bytes: usize) -> bool {
+    let is_edit = changes.len() <= max_bytes;
+    if is_edit {
+        bytes.extend_from_slice(changes);
+    }
+    is_edit
+}
+
 /// Appends the resulting state of `field`. `None` means that it is removed.
 #[inline]
 pub(crate) fn append_change(changes: &mut Vec<u8>, field: &[u8], entry: Option<HashEntry<'_>>) {

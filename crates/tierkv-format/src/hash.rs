@@ -6,6 +6,7 @@
 
 mod editor;
 mod encoder;
+mod expiry;
 mod layout;
 pub(crate) mod pages;
 #[cfg(test)]
@@ -20,10 +21,10 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::editor::HashEditor;
 pub use self::encoder::EncodedHash;
-use self::encoder::{Part, Parts};
+pub use self::expiry::{PrunedHash, list_expiry_changes, remove_expired_fields};
 use self::layout::{HEADER_BYTES, LONG_FIELD_MARKER, Layout};
 use crate::error::FormatError;
-use crate::paged::{Cursor, PageTree};
+use crate::paged::{Cursor, PageTree, PagedValue};
 use crate::record::RecordRef;
 
 const WIDE_GROUP_TAG_COUNT: usize = 64;
@@ -48,7 +49,7 @@ pub struct HashView<'a> {
     expiry_times: &'a [u8],
     entries: &'a [u8],
     /// If present, the layout is indexed and the slices are empty.
-    pages: Option<&'a PageTree>,
+    pages: Option<&'a PagedValue>,
 }
 
 /// The result of a search for a field.
@@ -103,11 +104,13 @@ impl<'a> HashView<'a> {
     pub fn from_record(record: RecordRef<'a>) -> Result<Self, FormatError> {
         match record.get_paged_value() {
             None => Self::parse(record.get_value()),
-            Some(value) => {
-                let (layout, pages) = (pages::get_layout(&value.entries), Some(&value.entries));
-                Ok(Self { layout, pages, ..Self::default() })
-            }
+            Some(value) => Ok(Self::from_paged(value)),
         }
+    }
+
+    #[inline(always)]
+    fn from_paged(value: &'a PagedValue) -> Self {
+        Self { layout: pages::get_layout(value), pages: Some(value), ..Self::default() }
     }
 
     #[inline]
@@ -128,7 +131,7 @@ impl<'a> HashView<'a> {
     /// not in the CPU cache, those misses then overlap.
     pub fn load_entries<'f>(&self, fields: impl Iterator<Item = &'f [u8]>) {
         if let Some(pages) = self.pages {
-            return pages.load_entries(fields.map(|field| hash_field(field).into()));
+            return pages.entries.load_entries(fields.map(|field| hash_field(field).into()));
         }
         let mut offsets = SmallVec::<[usize; 64]>::new();
         for hash in fields.map(hash_field) {
@@ -181,10 +184,12 @@ impl<'a> HashView<'a> {
         self,
         indexes: Range<usize>,
     ) -> impl ExactSizeIterator<Item = Result<HashEntry<'a>, FormatError>> {
-        let mut cursor = self.pages.map(PageTree::create_cursor);
-        indexes.map(move |index| match &mut cursor {
+        let mut cursors = self.pages.map(|pages| {
+            (pages.entries.create_cursor(), self.get_paged_times().map(PageTree::create_cursor))
+        });
+        indexes.map(move |index| match &mut cursors {
             None => self.decode_entry(index),
-            Some(cursor) => decode_paged_entry(cursor, index),
+            Some(cursors) => decode_paged_entry(cursors, index),
         })
     }
 
@@ -196,7 +201,7 @@ impl<'a> HashView<'a> {
     /// Returns the field hash of entry `index` of the indexed layout, if that entry exists.
     fn get_field_hash(&self, index: usize) -> Option<u64> {
         (index < self.get_field_count()).then(|| match self.pages {
-            Some(pages) => pages.create_cursor().get_entry(index).key,
+            Some(pages) => pages.entries.create_cursor().get_entry(index).key,
             None => u32::from_le_bytes(self.get_hash_column()[index]).into(),
         })
     }
@@ -214,7 +219,7 @@ impl<'a> HashView<'a> {
         if self.layout.is_indexed {
             let is_lower = |hash: &[u8; 4]| u64::from(u32::from_le_bytes(*hash)) < cursor;
             start = match self.pages {
-                Some(pages) => pages.seek(cursor, |_| false).0,
+                Some(pages) => pages.entries.seek(cursor, |_| false).0,
                 None => self.get_hash_column().partition_point(is_lower),
             };
             end = end.min(start.saturating_add(count.max(1)));
@@ -282,7 +287,7 @@ impl<'a> HashView<'a> {
     #[inline(never)]
     fn search_hashes(&self, field: &[u8], hash: u32) -> Result<Location<'a>, FormatError> {
         if let Some(pages) = self.pages {
-            return pages::find_field(pages, field, hash);
+            return pages::find_field(&pages.entries, field, hash);
         }
         let hashes = self.get_hash_column();
         let is_equal = |candidate: &[u8; 4]| u32::from_le_bytes(*candidate) == hash;
@@ -320,9 +325,17 @@ impl<'a> HashView<'a> {
     }
 
     #[inline]
+    fn get_paged_times(&self) -> Option<&'a PageTree> {
+        Some(&self.pages?.field_expiries.as_ref()?.by_index)
+    }
+
+    #[inline]
     fn get_expiry_ms(&self, index: usize) -> Option<u64> {
-        let time = self.expiry_times.as_chunks().0.get(index)?;
-        Some(u64::from_le_bytes(*time)).filter(|time_ms| *time_ms != 0)
+        let time_ms = match self.expiry_times.as_chunks().0.get(index) {
+            Some(time) => u64::from_le_bytes(*time),
+            None => self.get_paged_times()?.create_cursor().get_entry(index).key,
+        };
+        (time_ms != 0).then_some(time_ms)
     }
 
     /// Returns the encoded entries from index `start` up to `end`.
@@ -359,11 +372,12 @@ fn split_encoded_entry(bytes: &[u8]) -> Result<(&[u8], &[u8]), FormatError> {
 
 #[inline(never)]
 fn decode_paged_entry<'a>(
-    cursor: &mut Cursor<'a>,
+    (entries, times): &mut (Cursor<'a>, Option<Cursor<'a>>),
     index: usize,
 ) -> Result<HashEntry<'a>, FormatError> {
-    let (field, value) = split_encoded_entry(cursor.get_entry(index).bytes)?;
-    Ok(HashEntry { field, value, expiry_ms: None })
+    let (field, value) = split_encoded_entry(entries.get_entry(index).bytes)?;
+    let expiry_ms = times.as_mut().map(|times| times.get_entry(index).key);
+    Ok(HashEntry { field, value, expiry_ms: expiry_ms.filter(|time_ms| *time_ms != 0) })
 }
 
 /// Loads the first 16 bytes, padded with zeros.
@@ -374,35 +388,4 @@ fn load_tags(bytes: &[u8]) -> u8x16 {
         padded[..bytes.len()].copy_from_slice(bytes);
         padded
     }))
-}
-
-/// A hash without its expired fields.
-pub struct PrunedHash {
-    /// The encoded remaining fields, or `None` if no field remains.
-    pub value: Option<Vec<u8>>,
-    /// The earliest expiry time among the remaining fields.
-    pub earliest_field_ms: Option<u64>,
-    /// The latest expiry time among the removed fields.
-    pub latest_expired_ms: u64,
-}
-
-/// Removes the fields whose expiry time is before `now_ms`.
-pub fn remove_expired_fields(value: &[u8], now_ms: u64) -> Result<PrunedHash, FormatError> {
-    let view = HashView::parse(value)?;
-    let mut parts = Parts::new();
-    let (mut run_start, mut latest_expired_ms) = (0, 0);
-    for index in 0..view.get_field_count() {
-        if let Some(expiry_ms) = view.get_expiry_ms(index).filter(|expiry_ms| *expiry_ms < now_ms) {
-            latest_expired_ms = latest_expired_ms.max(expiry_ms);
-            Part::push_run(&mut parts, run_start..index);
-            run_start = index + 1;
-        }
-    }
-    Part::push_run(&mut parts, run_start..view.get_field_count());
-    let encoded = encoder::encode_parts(&view, &mut parts)?;
-    Ok(PrunedHash {
-        earliest_field_ms: encoded.as_ref().and_then(|hash| hash.earliest_field_ms),
-        value: encoded.map(|hash| hash.bytes),
-        latest_expired_ms,
-    })
 }

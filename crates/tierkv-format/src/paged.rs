@@ -5,11 +5,15 @@
 
 mod tree;
 
+use std::future::ready;
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::{Context, Waker};
 
 pub use self::tree::Entry;
 pub(crate) use self::tree::{Cursor, PageTree};
 use crate::error::FormatError;
+use crate::hash::pages::FieldExpiries;
 use crate::record::{Expiry, Record, RecordKind, RecordPatch, RecordRef};
 use crate::{collection, hash};
 
@@ -21,13 +25,22 @@ pub struct PagedValue {
     /// Only a sorted set has a member index and a seed.
     pub(crate) member_index: PageTree,
     pub(crate) seed: u32,
+    /// Absent unless a field of a hash has had an expiry time.
+    pub(crate) field_expiries: Option<Box<FieldExpiries>>,
     /// Shared by the versions that may share pages.
     lineage: Arc<()>,
 }
 
 impl PagedValue {
     pub(crate) fn new(kind: RecordKind, entries: PageTree) -> Self {
-        Self { kind, entries, member_index: PageTree::default(), seed: 0, lineage: Arc::new(()) }
+        Self {
+            kind,
+            entries,
+            member_index: PageTree::default(),
+            seed: 0,
+            field_expiries: None,
+            lineage: Arc::new(()),
+        }
     }
 
     pub fn get_kind(&self) -> RecordKind {
@@ -36,37 +49,50 @@ impl PagedValue {
 
     pub fn get_encoded_length(&self) -> usize {
         match self.kind {
-            RecordKind::Hash => hash::pages::get_encoded_length(&self.entries),
+            RecordKind::Hash => hash::pages::get_encoded_length(self),
             _ => collection::Layout::from_paged(self).get_encoded_length(),
         }
     }
 
-    pub fn append_encoded(&self, bytes: &mut Vec<u8>) {
+    pub fn get_earliest_field_ms(&self) -> Option<u64> {
+        self.field_expiries.as_ref()?.get_earliest_ms()
+    }
+
+    /// Awaits `pause` with the byte count of each page, so that the caller can yield.
+    pub(crate) async fn append_encoded<F: Future<Output = ()>>(
+        &self,
+        bytes: &mut Vec<u8>,
+        pause: fn(usize) -> F,
+    ) {
         bytes.reserve(self.get_encoded_length());
         match self.kind {
-            RecordKind::Hash => hash::pages::append_encoded(&self.entries, bytes),
-            _ => collection::append_encoded(self, bytes),
+            RecordKind::Hash => hash::pages::append_encoded(self, bytes, pause).await,
+            _ => collection::append_encoded(self, bytes, pause).await,
         }
     }
 
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = Vec::new();
-        self.append_encoded(&mut bytes);
+        run_without_pause(self.append_encoded(&mut bytes, |_| ready(())));
         bytes
     }
 
     /// Returns the heap memory of all pages, shared or not.
     pub fn get_memory_bytes(&self) -> usize {
-        2 * size_of::<Self>()
-            + self.entries.get_memory_bytes()
-            + self.member_index.get_memory_bytes()
+        2 * size_of::<Self>() + self.sum_trees(PageTree::get_memory_bytes)
+    }
+
+    #[inline]
+    fn sum_trees(&self, measure: impl Fn(&PageTree) -> usize) -> usize {
+        let expiries = self.field_expiries.as_ref();
+        measure(&self.entries)
+            + measure(&self.member_index)
+            + expiries.map_or(0, |trees| measure(&trees.by_index) + measure(&trees.by_time))
     }
 
     /// Returns the heap memory that this version does not share with `successor`.
     pub fn get_exclusive_bytes(&self, successor: &Self) -> usize {
-        let sum_bytes = |value: &Self| {
-            value.entries.get_unshared_bytes() + value.member_index.get_unshared_bytes()
-        };
+        let sum_bytes = |value: &Self| value.sum_trees(PageTree::get_unshared_bytes);
         let unshared_bytes = (sum_bytes(successor).checked_sub(sum_bytes(self)))
             .filter(|_| Arc::ptr_eq(&self.lineage, &successor.lineage));
         let byte_count = unshared_bytes.map_or(usize::MAX, |count| count + 2 * size_of::<Self>());
@@ -76,7 +102,7 @@ impl PagedValue {
     /// Applies the changes of an [`crate::edit::Edit`]. After an error the value must be dropped.
     pub(crate) fn apply_changes(&mut self, changes: &[u8]) -> Result<(), FormatError> {
         match self.kind {
-            RecordKind::Hash => hash::pages::apply_changes(&mut self.entries, changes),
+            RecordKind::Hash => hash::pages::apply_changes(self, changes),
             _ => collection::apply_to_pages(self, changes),
         }
     }
@@ -87,6 +113,12 @@ impl PagedValue {
         let length = self.apply_changes(&patch.changes).map(|()| self.get_encoded_length());
         assert_eq!(length, Ok(patch.new_length), "the patch is for another version");
     }
+}
+
+/// Runs an encoding whose pauses are all ready.
+pub(crate) fn run_without_pause(encoding: impl Future<Output = ()>) {
+    let poll = pin!(encoding).poll(&mut Context::from_waker(Waker::noop()));
+    assert!(poll.is_ready(), "the encoding paused");
 }
 
 impl PartialEq for PagedValue {
@@ -135,9 +167,10 @@ impl ValueUpdate {
         })
     }
 
-    /// `value` is the paged copy of an encoded source.
+    /// `value` is a paged copy of the source.
     pub(crate) fn from_pages(mut value: PagedValue, changes: &[u8]) -> Result<Self, FormatError> {
         value.apply_changes(changes)?;
-        Ok(Self::Paged(value.into()))
+        let is_too_large = value.get_encoded_length() > crate::record::MAX_VALUE_BYTES;
+        Ok(if is_too_large { Self::TooLarge } else { Self::Paged(value.into()) })
     }
 }

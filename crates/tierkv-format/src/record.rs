@@ -10,11 +10,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::error::FormatError;
+use crate::hash::pages::prune_pages;
 use crate::hash::remove_expired_fields;
 use crate::key::{Key, Position};
 use crate::ledger::LedgerEntry;
-use crate::paged::{PagedPatch, PagedValue};
+use crate::paged::{PagedPatch, PagedValue, run_without_pause};
 use crate::request::RequestRecord;
+use crate::string_editor::patch_string;
 
 pub const MAX_KEY_BYTES: usize = u16::MAX as usize;
 /// The limit of a string, and of an encoded hash or collection.
@@ -192,13 +194,22 @@ impl<'a> RecordRef<'a> {
 
     /// Appends the stored form of the record.
     pub fn append_encoded(self, output: &mut Vec<u8>) {
+        run_without_pause(self.append_encoded_in_steps(output, |_| std::future::ready(())));
+    }
+
+    /// Like [`Self::append_encoded`], but awaits `pause` with the byte count of each page.
+    pub async fn append_encoded_in_steps<F: Future<Output = ()>>(
+        self,
+        output: &mut Vec<u8>,
+        pause: fn(usize) -> F,
+    ) {
         let start = output.len();
         output.reserve(self.get_length());
         output.extend_from_slice(self.bytes);
         if let Some(value) = self.paged_value {
             output[start..][VALUE_LENGTH_OFFSET..RECORD_HEADER_BYTES]
                 .copy_from_slice(&(value.get_encoded_length() as u32).to_le_bytes());
-            value.append_encoded(output);
+            value.append_encoded(output, pause).await;
         }
     }
 
@@ -291,7 +302,18 @@ impl<'a> RecordRef<'a> {
         if let Some(expiry_ms) = key_ms.filter(|expiry_ms| now_ms > *expiry_ms) {
             return Ok(Some((Record::new_tombstone(self.get_key()), expiry_ms + 1)));
         }
-        let pruned = remove_expired_fields(self.get_value(), now_ms)?;
+        match self.paged_value.map(|value| prune_pages(value, now_ms)).transpose()?.flatten() {
+            None => {}
+            Some((None, expired_ms)) => {
+                return Ok(Some((Record::new_tombstone(self.get_key()), expired_ms + 1)));
+            }
+            Some((Some(value), expired_ms)) => {
+                let expiry = Expiry { key_ms, earliest_field_ms: value.get_earliest_field_ms() };
+                let record = Record::new_paged(self.get_key(), expiry, value.into());
+                return Ok(Some((record, expired_ms + 1)));
+            }
+        }
+        let pruned = remove_expired_fields(&self.encode_value(), now_ms)?;
         let expiry = Expiry { key_ms, earliest_field_ms: pruned.earliest_field_ms };
         let record = match pruned.value {
             Some(value) => Record::new(self.get_key(), RecordKind::Hash, expiry, &value),
@@ -406,6 +428,8 @@ pub enum RecordPatch {
     Value(Box<PagedPatch>),
     /// The new expiry time of a key that already has one.
     KeyExpiry(u64),
+    /// Changes of a string that keep its length.
+    String(Box<[u8]>),
 }
 
 impl RecordPatch {
@@ -413,13 +437,17 @@ impl RecordPatch {
     pub fn get_record_length(&self, record: RecordRef<'_>) -> usize {
         match self {
             Self::Value(patch) => record.get_value_offset() + patch.new_length,
-            Self::KeyExpiry(_) => record.get_length(),
+            Self::KeyExpiry(_) | Self::String(_) => record.get_length(),
         }
     }
 
-    /// Returns the number of members or fields that the patch changes.
+    /// Returns the number of members or fields that the patch changes. One KiB of a string counts as one.
     pub fn get_entry_count(&self) -> usize {
-        if let Self::Value(patch) = self { patch.entry_count } else { 0 }
+        match self {
+            Self::Value(patch) => patch.entry_count,
+            Self::KeyExpiry(_) => 0,
+            Self::String(changes) => changes.len() >> 10,
+        }
     }
 
     /// Changes the results of [`RecordRef::into_parts`].
@@ -427,6 +455,10 @@ impl RecordPatch {
         match self {
             Self::Value(patch) => {
                 Arc::make_mut(paged_value.expect("the record is paged")).apply_patch(patch);
+            }
+            Self::String(changes) => {
+                let value_offset = RecordRef::from_encoded(bytes).get_value_offset();
+                patch_string(&mut bytes[value_offset..], 0, changes);
             }
             Self::KeyExpiry(expiry_ms) => {
                 let record = RecordRef::from_encoded(bytes);

@@ -58,11 +58,8 @@ impl Field {
     }
 
     /// Returns the field's bytes as the high bytes of a word, and the number of bits below the field.
-    fn load_word(self, value: &[u8]) -> (i128, usize) {
-        let mut bytes = [0; 16];
-        for (byte, index) in bytes.iter_mut().zip(self.get_byte_range()) {
-            *byte = value.get(index).copied().unwrap_or(0);
-        }
+    fn load_word(self, editor: &mut StringEditor<'_>) -> (i128, usize) {
+        let bytes = editor.read_bytes(self.get_byte_range().start);
         (i128::from_be_bytes(bytes), 128 - self.bit_offset % 8 - self.bit_count)
     }
 
@@ -88,13 +85,13 @@ impl Field {
         }
     }
 
-    fn read_number(self, value: &[u8]) -> i128 {
-        let (word, shift) = self.load_word(value);
+    fn read_number(self, editor: &mut StringEditor<'_>) -> i128 {
+        let (word, shift) = self.load_word(editor);
         self.wrap_number(word >> shift)
     }
 
     fn write_number(self, editor: &mut StringEditor<'_>, number: i128) {
-        let ((word, shift), range) = (self.load_word(editor.get_value()), self.get_byte_range());
+        let ((word, shift), range) = (self.load_word(editor), self.get_byte_range());
         let word = (word & !(self.get_mask() << shift)) | ((number & self.get_mask()) << shift);
         editor.write_bytes(range.start, &word.to_be_bytes()[..range.len()]);
     }
@@ -155,10 +152,10 @@ pub(crate) fn get_fields(
     if operations.iter().any(|operation| operation.action != Action::Get) {
         return Err(CommandError::Other("BITFIELD_RO only supports the GET subcommand"));
     }
-    let value = get_string(record)?.unwrap_or_default();
+    let mut editor = StringEditor::new(get_string(record)?.unwrap_or_default());
     writer.write_array_header(operations.len());
     for operation in operations {
-        writer.write_integer(operation.field.read_number(value) as i64);
+        writer.write_integer(operation.field.read_number(&mut editor) as i64);
     }
     Ok(())
 }
@@ -175,10 +172,12 @@ pub(crate) fn update_fields(
     let old = context.load_old_value()?;
     let mut editor = StringEditor::new(old.get_string()?.unwrap_or_default());
     // A write that fails by overflow also extends the string.
-    editor.write_bytes(length, &[]);
+    if length > editor.get_length() {
+        editor.write_bytes(length, &[]);
+    }
     writer.write_array_header(operations.len());
     for Operation { action, field, operand, overflow } in operations {
-        let old_number = field.read_number(editor.get_value());
+        let old_number = field.read_number(&mut editor);
         let new_number = match action {
             Action::Get => old_number,
             Action::Set if field.is_signed => operand.into(),
@@ -194,5 +193,5 @@ pub(crate) fn update_fields(
         }
         writer.write_integer(if action == Action::Set { old_number } else { new_number } as i64);
     }
-    context.edit_string(&old, &editor)
+    context.edit_string(&old, &mut editor)
 }

@@ -50,11 +50,14 @@ pub(crate) fn set_bit(
     };
     check_string_length(offset / 8 + 1)?;
     let old = context.load_old_value()?;
-    let mut editor = StringEditor::new(old.get_string()?.unwrap_or_default());
-    let (byte, mask) = locate_bit(editor.get_value(), offset);
-    editor.write_bytes(offset / 8, &[if bit == b"1" { byte | mask } else { byte & !mask }]);
+    let value = old.get_string()?.unwrap_or_default();
+    let (mut editor, (byte, mask)) = (StringEditor::new(value), locate_bit(value, offset));
+    let new_byte = if bit == b"1" { byte | mask } else { byte & !mask };
+    if value.get(offset / 8) != Some(&new_byte) {
+        editor.write_bytes(offset / 8, &[new_byte]);
+    }
     writer.write_integer((byte & mask != 0).into());
-    context.edit_string(&old, &editor)
+    context.edit_string(&old, &mut editor)
 }
 
 /// The operands `[first [last [BYTE | BIT]]]`. Both indexes are inclusive, and a negative one counts

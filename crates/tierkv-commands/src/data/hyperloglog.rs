@@ -42,8 +42,8 @@ fn raise_registers(
     let mut old_registers = Vec::new();
     match get_sketch(old.view())? {
         Some(sketch) if sketch.is_dense() => {
-            let editor = sketch.raise_dense_registers(additions);
-            context.edit_string(old, &editor)?;
+            let mut editor = sketch.raise_dense_registers(additions);
+            context.edit_string(old, &mut editor)?;
             return Ok(editor.has_changes());
         }
         Some(sketch) => sketch.visit_registers(|register| old_registers.push(register))?,

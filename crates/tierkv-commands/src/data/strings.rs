@@ -1,5 +1,6 @@
 //! String commands other than counters.
 
+use tierkv_format::string_editor::StringEditor;
 use tierkv_format::{Expiry, RecordKind, RecordRef};
 
 use super::options::{Condition, ExpiryOption, SetOptions};
@@ -196,11 +197,10 @@ pub(crate) fn set_range(
     }
     let end = offset.saturating_add(patch.len());
     check_string_length(end)?;
-    let mut value = old_value.to_vec();
-    value.resize(end.max(old_value.len()), 0);
-    value[offset..end].copy_from_slice(patch);
-    writer.write_integer(value.len() as i64);
-    context.update_string(&old, &value)
+    let mut editor = StringEditor::new(old_value);
+    editor.write_bytes(offset, patch);
+    writer.write_integer(editor.get_length() as i64);
+    context.edit_string(&old, &mut editor)
 }
 
 /// `APPEND`
@@ -212,7 +212,9 @@ pub(crate) fn append_value(
     let (prefix, suffix) = (old.get_string()?.unwrap_or_default(), context.arguments.get(2));
     check_string_length(prefix.len() + suffix.len())?;
     writer.write_integer((prefix.len() + suffix.len()) as i64);
-    context.update_string(&old, &[prefix, suffix].concat())
+    let mut editor = StringEditor::new(prefix);
+    editor.write_bytes(prefix.len(), suffix);
+    context.edit_string(&old, &mut editor)
 }
 
 /// `DELIFEQ`

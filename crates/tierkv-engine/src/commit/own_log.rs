@@ -96,7 +96,8 @@ impl OwnLog {
 
 impl Log for OwnLog {
     async fn encode(&mut self) {
-        let (engine, records) = (&self.namespace.engine, self.batch.sort_records());
+        let (engine, mut buffer) = (&self.namespace.engine, Vec::new());
+        let records = self.batch.sort_records(&mut buffer).await;
         if records.is_empty() {
             return self.feed_replicas();
         }

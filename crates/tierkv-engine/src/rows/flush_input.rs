@@ -99,13 +99,12 @@ impl RowState {
             for (part_index, row) in paged_rows {
                 record_probe("engine.paged_row_flushed");
                 let mut bytes = Vec::new();
-                row.view().get_record().append_encoded(&mut bytes);
+                row.view().get_record().append_encoded_in_steps(&mut bytes, yield_if_due).await;
                 reservation.force_grow(bytes.len());
                 parts[part_index] = bytes.into();
                 if row.view().get_record().get_kind() == RecordKind::Hash {
                     paged_hashes.push((row.view().get_batch(), parts[part_index].clone()));
                 }
-                yield_if_due(parts[part_index].len()).await;
             }
             if positions.len() < ROWS_PER_LOCK {
                 break;

@@ -69,7 +69,8 @@ impl SharedLog {
         // A slice of `bytes` would retain the batches of all other namespaces.
         let mut fed_segments = Vec::new();
         for MemberBatch { membership, batch, clock_ms } in &self.batches {
-            let records = batch.sort_records();
+            let mut buffer = Vec::new();
+            let records = batch.sort_records(&mut buffer).await;
             let (required_batch, clock_ms) = (batch.number - 1, *clock_ms);
             let metadata = LogMetadata { required_batch, clock_ms, ..LogMetadata::default() };
             let LogSegment { info, bytes: segment } =

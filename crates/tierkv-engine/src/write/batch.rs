@@ -15,7 +15,7 @@ use tierkv_format::ledger::{LedgerEntry, find_ttl_class};
 use tierkv_format::record::RecordPatch;
 use tierkv_format::{Key, OwnedKey, Position, Record, RecordRef};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
-use tierkv_runtime::{MemoryPool, Reservation};
+use tierkv_runtime::{MemoryPool, Reservation, yield_if_due};
 
 use super::admission::Admission;
 use super::transaction::{Content, Difference, Version};
@@ -75,8 +75,10 @@ struct Entry {
 struct Order {
     positions: Arc<[Position]>,
     entry_indexes: Vec<u32>,
-    /// The edits, and the encoded form of the paged rows that are logged whole.
+    /// The edits.
     encoded: Vec<u8>,
+    /// Those of `entry_indexes` whose row is paged, and is logged whole.
+    paged_indexes: Vec<u32>,
     replay_bytes: usize,
 }
 
@@ -454,8 +456,9 @@ impl Batch {
                     self.get_record(&self.entries[*index as usize]).get_key()
                 });
             }
-            let (mut encoded, mut replay_bytes) = (Vec::new(), 0);
-            for entry in order.iter().map(|(_, index)| &self.entries[*index as usize]) {
+            let (mut encoded, mut paged_indexes, mut replay_bytes) = (Vec::new(), Vec::new(), 0);
+            for (_, index) in &order {
+                let entry = &self.entries[*index as usize];
                 let record = self.get_record(entry);
                 replay_bytes += self.get_logged_length(entry);
                 if let Some(edit) = self.get_edit(entry) {
@@ -463,12 +466,12 @@ impl Batch {
                     edit.append_record(&mut encoded, record);
                     replay_bytes += scale_edited_bytes(record, edit.value_length as usize);
                 } else if record.get_paged_value().is_some() {
-                    record_probe("engine.paged_row_logged");
-                    record.append_encoded(&mut encoded);
+                    paged_indexes.push(*index);
                 }
             }
             Order {
                 encoded,
+                paged_indexes,
                 replay_bytes,
                 positions: order.iter().map(|(position, _)| *position).collect(),
                 entry_indexes: order.iter().map(|(_, index)| *index).collect(),
@@ -502,16 +505,23 @@ impl Batch {
         (filter_positions(true).collect(), filter_positions(false).collect())
     }
 
-    /// Returns the records in record order.
-    pub fn sort_records(&self) -> Vec<RecordRef<'_>> {
-        let Order { entry_indexes, encoded, .. } = self.get_order();
-        let mut encoded = &encoded[..];
+    /// Returns the records in record order. Paged rows without an edit are encoded into `buffer`.
+    pub async fn sort_records<'a>(&'a self, buffer: &'a mut Vec<Vec<u8>>) -> Vec<RecordRef<'a>> {
+        let Order { entry_indexes, encoded, paged_indexes, .. } = self.get_order();
+        *buffer = vec![Vec::new(); paged_indexes.len()];
+        for (index, bytes) in paged_indexes.iter().zip(&mut *buffer) {
+            record_probe("engine.paged_row_logged");
+            let record = self.get_record(&self.entries[*index as usize]);
+            record.append_encoded_in_steps(bytes, yield_if_due).await;
+        }
+        let (mut encoded, mut paged_rows) = (&encoded[..], buffer.iter());
         let get_record = |index: &u32| {
             let entry = &self.entries[*index as usize];
             let mut record = self.get_record(entry);
-            if entry.changes.is_some() || record.get_paged_value().is_some() {
-                (record, encoded) =
-                    RecordRef::parse(encoded).expect("get_order encoded the record");
+            if entry.changes.is_some() {
+                (record, encoded) = RecordRef::parse(encoded).expect("get_order encoded the edit");
+            } else if record.get_paged_value().is_some() {
+                record = RecordRef::from_encoded(paged_rows.next().expect("it is encoded above"));
             }
             record
         };

@@ -1,5 +1,6 @@
 //! Runs the commands of one request against its inputs, and adds their writes to the open batch.
 
+use tierkv_format::hash::list_expiry_changes;
 use tierkv_format::request::RequestRecord;
 use tierkv_format::{Feature, OwnedKey, Record, RecordKind, RequestId};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
@@ -132,27 +133,28 @@ impl Writer {
         transaction.features = self.context.published.get_features();
         let logs_edits = transaction.features.contains(Feature::LoggedEdits);
         for Input { record, base_batch, .. } in inputs.drain(first_data_index..) {
+            let base_batch =
+                base_batch.filter(|batch| logs_edits && state.queue.is_edit_base(*batch));
             if record.get_kind() != RecordKind::Damaged
                 && !record.view().has_expired_data(latest_ms)
             {
-                transaction.add_read(
-                    record,
-                    base_batch.filter(|batch| logs_edits && state.queue.is_edit_base(*batch)),
-                );
+                transaction.add_read(record, base_batch);
                 continue;
             } else if transaction.has_version(record.get_key()) {
                 continue;
             }
             let (live_record, clock_ms) =
                 get_live_record(&record, now_ms).map_err(WriteError::Read)?;
-            let record = live_record.unwrap_or_else(|| Record::new_tombstone(record.get_key()));
-            if record.view().has_expired_data(latest_ms) {
+            let pruned = live_record.unwrap_or_else(|| Record::new_tombstone(record.get_key()));
+            if pruned.view().has_expired_data(latest_ms) {
                 return Err(WriteError::Read(ReadError::for_disputed_time()));
             }
             let dependency = state.expiry_dependencies.find_elapsed(record.get_position(), now_ms);
             input_batch = input_batch.max(dependency.map(|dependency| dependency.batch));
             required_clock_ms = required_clock_ms.max(clock_ms);
-            transaction.add_read(record, None);
+            let changes =
+                base_batch.and_then(|_| list_expiry_changes(record.view(), pruned.view(), now_ms));
+            transaction.add_pruned_read(pruned, base_batch.zip(changes));
         }
 
         // A watch depends on every expiry time of its key.

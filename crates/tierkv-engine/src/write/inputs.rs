@@ -11,6 +11,10 @@ use tierkv_tree::Tree;
 use crate::error::ReadError;
 use crate::rows::{RowState, Source};
 
+/// A write ignores the cached remainder of a hash of this length, and removes the expired fields
+/// again, so that it can be logged as an edit.
+const MIN_PRUNED_AGAIN_BYTES: usize = 16 << 10;
+
 /// A key's newest record, and the queued batch that holds it (0 if it is visible).
 pub(super) struct Input {
     pub record: Record,
@@ -107,7 +111,13 @@ impl InputReader {
     #[inline]
     pub fn find_input(&self, key: Key<'_>) -> Option<Input> {
         self.index.update(|index| {
-            let (lookup, batch) = index.get_newest(key);
+            let (mut lookup, batch) = index.get_newest(key);
+            if let Lookup::Found(row) = &mut lookup
+                && let Some(original) = row.get_original()
+                && row.get_record().get_length() >= MIN_PRUNED_AGAIN_BYTES
+            {
+                *row = original;
+            }
             let base_batch = match &lookup {
                 Lookup::Found(row) if row.get_original().is_none() => Some(row.get_batch()),
                 _ => None,

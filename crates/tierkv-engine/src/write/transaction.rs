@@ -185,6 +185,17 @@ impl<'a> Transaction<'a> {
             .map(|base_batch| Difference { base_batch, changes: 0..0, is_complete: true });
     }
 
+    /// Like [`Self::add_read`], for what has not expired of a version. `edit` has the batch of that
+    /// version, and the changes that remove the rest.
+    pub(super) fn add_pruned_read(&mut self, record: Record, edit: Option<(u64, Vec<u8>)>) {
+        let difference = edit.map(|(base_batch, removals)| {
+            let start = self.changes.len();
+            self.changes.extend(removals);
+            Difference { base_batch, changes: start..self.changes.len(), is_complete: true }
+        });
+        self.set_version(Content::Record(record), false).difference = difference;
+    }
+
     /// Returns whether this request has written `key`, or may log its write as an edit.
     pub fn has_unflushed_version(&self, key: Key<'_>) -> bool {
         self.try_find_version(key).is_some_and(|index| {

@@ -16,21 +16,35 @@ use crate::harness::{Cluster, Node, get_reply, sleep_seconds};
 
 /// Submits an HSET of `fields`, as the command layer does.
 fn set_fields(node: &Node, key: &str, fields: std::ops::Range<usize>, value: String) -> Ticket {
+    set_expiring_fields(node, key, fields, value, None)
+}
+
+fn set_expiring_fields(
+    node: &Node,
+    key: &str,
+    fields: std::ops::Range<usize>,
+    value: String,
+    ttl_ms: Option<u64>,
+) -> Ticket {
     node.namespace.submit(node.create_request(key, move |transaction, key| {
         let old = transaction.share_record(key);
         let names: Vec<_> = fields.clone().map(|field| field.to_string()).collect();
         let view = old.as_ref().map(|old| HashView::from_record(old.view()).unwrap());
         let mut editor = HashEditor::new(view.unwrap_or_default(), 0);
+        let expiry_ms = ttl_ms.map(|ttl_ms| transaction.get_time_ms() + ttl_ms);
         for name in &names {
-            let entry =
-                HashEntry { field: name.as_bytes(), value: value.as_bytes(), expiry_ms: None };
+            let entry = HashEntry { field: name.as_bytes(), value: value.as_bytes(), expiry_ms };
             editor.set_field(entry).unwrap();
         }
         match editor.create_update().unwrap() {
             ValueUpdate::Patch(patch) => transaction.patch_record(key, RecordPatch::Value(patch)),
-            ValueUpdate::Paged(value) => transaction.put_paged(key, Expiry::NEVER, value),
-            ValueUpdate::Encoded { bytes, .. } => {
-                transaction.put(key, RecordKind::Hash, Expiry::NEVER, &bytes)
+            ValueUpdate::Paged(value) => {
+                let earliest_field_ms = value.get_earliest_field_ms();
+                transaction.put_paged(key, Expiry { key_ms: None, earliest_field_ms }, value)
+            }
+            ValueUpdate::Encoded { bytes, earliest_field_ms } => {
+                let expiry = Expiry { key_ms: None, earliest_field_ms };
+                transaction.put(key, RecordKind::Hash, expiry, &bytes)
             }
             ValueUpdate::Removed | ValueUpdate::TooLarge => {
                 unreachable!("the hash has a few fields")
@@ -72,6 +86,28 @@ async fn log_holds_only_the_changed_fields_and_a_stored_snapshot_applies_them() 
     let snapshot = StoredSnapshot::open(node.engine.get_tree_context().clone(), 0).await.unwrap();
     let page = snapshot.scan(0, 1 << 20, Instant::now() + Duration::from_secs(5)).await.unwrap();
     assert_eq!(page, (vec![expected], None));
+}
+
+#[tokio::test(start_paused = true)]
+async fn edit_of_a_wide_hash_removes_its_expired_fields() {
+    let cluster = Cluster::create(1).await;
+    let node = cluster.take_over().await;
+    get_reply(set_fields(&node, "key", 0..10_000, "first".into())).await.unwrap();
+    let first_bytes = node.engine.get_statistics().log_bytes_total;
+    for field in 0..20 {
+        let ticket = set_expiring_fields(&node, "key", field..field + 1, "new".into(), Some(200));
+        get_reply(ticket).await.unwrap();
+        // After another commit, a read caches the hash without its expired fields.
+        if field % 2 == 0 {
+            get_reply(set_fields(&node, "other", 0..1, "value".into())).await.unwrap();
+            read_record(&node, "key").await.unwrap();
+        }
+    }
+    assert!(node.engine.get_statistics().log_bytes_total - first_bytes < first_bytes / 20);
+    sleep_seconds(1).await;
+    let expected = read_record(&node, "key").await.unwrap();
+    assert_eq!(HashView::parse(expected.get_value()).unwrap().get_field_count(), 9980);
+    assert_eq!(read_record(&cluster.take_over().await, "key").await.unwrap(), expected);
 }
 
 /// Returns whether successors have the rows of an owner that edits them during its flushes.

@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::change::{Change, apply_to_encoded};
 use super::layout::Layout;
 use super::{CollectionView, Source};
-use crate::edit::Editor;
+use crate::edit::{Editor, append_within_limit};
 use crate::error::FormatError;
 use crate::paged::{Entry, PagedPatch, ValueUpdate};
 use crate::record::MAX_VALUE_BYTES;
@@ -104,10 +104,6 @@ impl<'a> CollectionEditor<'a> {
 
 impl Editor for CollectionEditor<'_> {
     fn append_changes(&self, bytes: &mut Vec<u8>, max_bytes: usize) -> bool {
-        let is_edit = self.changes.len() <= max_bytes;
-        if is_edit {
-            bytes.extend_from_slice(&self.changes);
-        }
-        is_edit
+        append_within_limit(bytes, &self.changes, max_bytes)
     }
 }

@@ -68,16 +68,35 @@ impl<'a> ColumnWriter<'a> {
         self.output.extend_from_slice(bytes);
     }
 
-    pub fn append_tree(mut self, tree: &PageTree) {
-        tree.visit_leaves(|keys, ends, bytes| self.append_run(keys, ends, bytes));
+    pub async fn append_tree<F: Future<Output = ()>>(
+        mut self,
+        tree: &PageTree,
+        pause: fn(usize) -> F,
+    ) {
+        for (keys, ends, bytes) in tree.list_leaves() {
+            self.append_run(keys, ends, bytes);
+            pause(size_of_val(keys) + size_of_val(ends) + bytes.len()).await;
+        }
+    }
+
+    /// Inserts `byte_count` zero bytes before the entries. No entry may have been appended.
+    pub fn reserve_column(mut self, byte_count: usize) -> Self {
+        self.bytes_start += byte_count;
+        self.output.resize(self.bytes_start, 0);
+        self
     }
 }
 
-pub(crate) fn append_encoded(value: &PagedValue, output: &mut Vec<u8>) {
+pub(crate) async fn append_encoded<F: Future<Output = ()>>(
+    value: &PagedValue,
+    output: &mut Vec<u8>,
+    pause: fn(usize) -> F,
+) {
     let layout = Layout::from_paged(value);
-    ColumnWriter::for_members(output, layout).append_tree(&value.entries);
+    ColumnWriter::for_members(output, layout).append_tree(&value.entries, pause).await;
     if layout.has_member_index() {
-        ColumnWriter::for_member_index(output, layout).append_tree(&value.member_index);
+        let writer = ColumnWriter::for_member_index(output, layout);
+        writer.append_tree(&value.member_index, pause).await;
     }
 }
 

@@ -12,7 +12,7 @@ use super::pages::create_pages;
 use super::{HashEntry, HashView, Location, hash_field};
 use crate::edit::{Editor, append_change};
 use crate::error::FormatError;
-use crate::paged::{PageTree, PagedPatch, ValueUpdate};
+use crate::paged::{PagedPatch, ValueUpdate};
 use crate::record::MAX_VALUE_BYTES;
 
 /// Up to this many changes are searched linearly, which needs no index.
@@ -113,8 +113,7 @@ impl<'a> HashEditor<'a> {
         Ok(self.update_field(entry.field, |_| Some(entry))?.is_none())
     }
 
-    /// Returns the result, in pages if the hash is wide and has no expiry times. No field may be
-    /// updated afterwards.
+    /// Returns the result, in pages if the hash is wide. No field may be updated afterwards.
     #[inline]
     pub fn create_update(&mut self) -> Result<ValueUpdate, FormatError> {
         if self.source.layout.is_indexed
@@ -122,6 +121,10 @@ impl<'a> HashEditor<'a> {
         {
             return match self.source.pages {
                 _ if patch.new_length > MAX_VALUE_BYTES => Ok(ValueUpdate::TooLarge),
+                // A patch cannot change the earliest expiry time in the record's header.
+                Some(pages) if self.has_expiry() => {
+                    ValueUpdate::from_pages(pages.clone(), &patch.changes)
+                }
                 Some(_) => Ok(ValueUpdate::Patch(patch.into())),
                 None => ValueUpdate::from_pages(create_pages(&self.source)?, &patch.changes),
             };
@@ -146,19 +149,22 @@ impl<'a> HashEditor<'a> {
         self.is_paging_disabled = true;
     }
 
-    /// Returns `None` if the result of changing the indexed source should be encoded.
+    fn has_expiry(&self) -> bool {
+        let mut new_entries = self.changes.iter().filter_map(|change| change.entry);
+        self.source.layout.has_expiry || new_entries.any(|entry| entry.expiry_ms.is_some())
+    }
+
+    /// Returns `None` if the result of changing the indexed source should be encoded. The patch's
+    /// length omits the expiry times.
     fn create_patch(&self) -> Result<Option<PagedPatch>, FormatError> {
         let HashView { layout, pages, entries, .. } = self.source;
         let is_encoding_cheap = !self.is_wide() || self.changes.len() > layout.field_count / 2;
-        let mut new_entries = self.changes.iter().filter_map(|change| change.entry);
-        if layout.has_expiry
-            || (pages.is_none() && (is_encoding_cheap || self.is_paging_disabled))
-            || new_entries.any(|entry| entry.expiry_ms.is_some())
-        {
+        if pages.is_none() && (is_encoding_cheap || self.is_paging_disabled) {
             return Ok(None);
         }
         let (mut field_count, mut changes) = (layout.field_count, Vec::with_capacity(64));
-        let mut entries_bytes = pages.map_or(entries.len(), PageTree::get_entry_bytes);
+        let mut entries_bytes =
+            pages.map_or(entries.len(), |pages| pages.entries.get_entry_bytes());
         for change in &self.changes {
             if let Some(entry) = change.entry {
                 field_count += 1;

@@ -222,13 +222,6 @@ impl Node {
             false => self.slot_count * 100 / MAX_CHILD_COUNT,
         }
     }
-
-    fn visit_leaves(&self, visit: &mut impl FnMut(&[u64], &[u32], &[u8])) {
-        if self.is_leaf() {
-            visit(&self.keys[..self.slot_count], &self.ends[..self.slot_count], &self.bytes);
-        }
-        self.children.iter().for_each(|child| child.visit_leaves(visit));
-    }
 }
 
 /// The totals of a tree, and the operations that change them.
@@ -504,9 +497,28 @@ impl PageTree {
         }
     }
 
-    /// Calls `visit` with the keys, the end offsets and the bytes of each leaf, in order.
-    pub fn visit_leaves(&self, mut visit: impl FnMut(&[u64], &[u32], &[u8])) {
-        self.root.iter().for_each(|root| root.visit_leaves(&mut visit));
+    /// Returns the keys, the end offsets and the bytes of each leaf, in order.
+    pub fn list_leaves(&self) -> Leaves<'_> {
+        Leaves { cursor: self.create_cursor(), next_index: 0 }
+    }
+}
+
+pub(crate) struct Leaves<'a> {
+    cursor: Cursor<'a>,
+    next_index: usize,
+}
+
+impl<'a> Iterator for Leaves<'a> {
+    type Item = (&'a [u64], &'a [u32], &'a [u8]);
+
+    fn next(&mut self) -> Option<Self::Item> {
+        if self.next_index == self.cursor.tree.get_entry_count() {
+            return None;
+        }
+        self.cursor.descend_to_entry(self.next_index);
+        let leaf = self.cursor.leaf?;
+        self.next_index += leaf.slot_count;
+        Some((&leaf.keys[..leaf.slot_count], &leaf.ends[..leaf.slot_count], &leaf.bytes))
     }
 }
 

@@ -20,6 +20,7 @@ use crate::harness::{Deployment, Node};
 const RANDOM_WRITES: &str = "SETBIT {k}a # 1,SETBIT {k}a # 0,SETBIT {k}a #0 1,SETBIT {k}b # 1,\
     BITFIELD {k}a INCRBY u13 # # SET i64 # -#,BITFIELD {k}b OVERFLOW FAIL SET u2 #00 9,\
     BITOP XOR {k}b {k}a {k}b,COPY {k}b {k}a REPLACE,RENAME {k}a {k}b,APPEND {k}a #,\
+    SETRANGE {k}a # x#,\
     EXPIREAT {k}a 900000000#,PERSIST {k}a,PFADD {k}h # #a #b,PFADD {k}h #c,PFADD {k}s #d #e,\
     PFMERGE {k}h {k}s,PFCOUNT {k}h {k}s";
 const FULL_READS: [&str; 5] = ["GET {k}a", "GET {k}b", "GET {k}h", "GET {k}s", "EXPIRETIME {k}b"];
@@ -90,6 +91,8 @@ async fn change_is_logged_as_an_edit_only_with_the_feature() {
     let former_bits = FeatureSet::SUPPORTED.to_bits() & !(1 << Feature::Collections as u32);
     for (creation, change, value_bytes) in [
         ("SETBIT k 800000 1".into(), "SETBIT k # 1", 100_000),
+        ("SETBIT k 800000 1".into(), "SETRANGE k # x", 100_000),
+        ("SETBIT k 800000 1".into(), "APPEND k #", 100_000),
         (repeat_operands("PFADD k", "first-#", 0..3000), "PFADD k # #a #b", 12_304),
     ] {
         for (features, expected_bytes) in [

@@ -99,7 +99,9 @@ impl<'a> Sketch<'a> {
     pub fn raise_dense_registers(self, registers: &[Register]) -> StringEditor<'a> {
         let mut editor = StringEditor::new(self.0);
         for register in registers {
-            if let Some((offset, group)) = raise_register(editor.get_value(), *register) {
+            if let Some((offset, group)) =
+                raise_register(|offset| editor.read_bytes::<3>(offset), *register)
+            {
                 editor.write_bytes(offset, &group);
             }
         }
@@ -116,11 +118,14 @@ fn load_group(bytes: &[u8]) -> u32 {
     u32::from_le_bytes([bytes[0], bytes[1], bytes[2], 0])
 }
 
-/// Returns the offset and the new bytes of a group in the dense `value`, unless its rank is as high.
-fn raise_register(value: &[u8], register: Register) -> Option<(usize, [u8; 3])> {
+/// Returns the offset and the new bytes of a group in a dense sketch, unless its rank is as high.
+fn raise_register<B: AsRef<[u8]>>(
+    read_bytes: impl FnOnce(usize) -> B,
+    register: Register,
+) -> Option<(usize, [u8; 3])> {
     let (index, rank) = (usize::from(register.index), u32::from(register.rank));
     let (offset, shift) = (HEADER_BYTES + index / 4 * 3, index % 4 * RANK_BITS);
-    let group = load_group(&value[offset..]);
+    let group = load_group(read_bytes(offset).as_ref());
     let [bytes @ .., _] = ((group & !(RANK_MASK << shift)) | (rank << shift)).to_le_bytes();
     (rank > (group >> shift) & RANK_MASK).then_some((offset, bytes))
 }
@@ -161,7 +166,7 @@ pub(super) fn encode_registers(registers: &[Register]) -> Vec<u8> {
         let mut value = create_header(DENSE_TAG);
         value.resize(DENSE_BYTES, 0);
         for register in registers {
-            if let Some((offset, group)) = raise_register(&value, *register) {
+            if let Some((offset, group)) = raise_register(|offset| &value[offset..], *register) {
                 value[offset..][..group.len()].copy_from_slice(&group);
             }
         }
