@@ -10,7 +10,7 @@ pub use disk::{
     Disk, DiskFaults, DiskSet, LocalDisk, MemoryDisk, ReadMethod, StallableDisk, identify_location,
 };
 pub use ram::{
-    AppendHint, BloomProbe, FillVersion, FilterDemand, FilterHandle, FilterSlot, Guard,
+    AppendHint, BloomProbe, CacheLoan, FillVersion, FilterDemand, FilterHandle, FilterSlot, Guard,
     LockedIndex, Lookup, MetadataCache, MetadataKey, OwnedRow, PinnedFilters, PositionCounts,
     RamStatistics, Row, RowCache, RowIndex, RowSnapshot, SharedRow, Usage, prefetch_line,
     prefetch_value, preload_value,

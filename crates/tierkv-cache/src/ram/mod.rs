@@ -5,6 +5,7 @@ mod bloom;
 mod buckets;
 mod filter_budget;
 mod filter_pool;
+mod loan;
 mod metadata_cache;
 mod prefetch;
 mod reclaim;
@@ -21,6 +22,7 @@ mod usage;
 mod version;
 mod version_table;
 
+pub use self::loan::CacheLoan;
 pub use bloom::BloomProbe;
 pub use filter_budget::PositionCounts;
 pub use filter_pool::{FilterDemand, FilterHandle, FilterSlot, PinnedFilters};

@@ -13,6 +13,7 @@ use tierkv_runtime::instrument::record_probe;
 use tierkv_runtime::{Env, Task, TaskClass, yield_if_due};
 use tokio::sync::Notify;
 
+use super::loan::CacheLoan;
 use super::reclaim::{Guard, Reclaimer};
 use super::row_index::{FillVersion, RowIndex};
 use super::table::RamStatistics;
@@ -208,6 +209,14 @@ impl RowCache {
                     .swap(Arc::as_ptr(index).cast_mut(), AcqRel);
             }
         });
+    }
+
+    pub fn get_lent_bytes(&self) -> usize {
+        self.state.usage.lent_bytes.load(Relaxed)
+    }
+
+    pub fn create_loan(&self) -> CacheLoan {
+        CacheLoan { usage: self.state.usage.clone(), byte_count: 0 }
     }
 
     /// Frees all rows of `index` in the background. The caller must not write to it again, nor use a

@@ -500,6 +500,11 @@ impl LockedIndex<'_, '_> {
         self.state.usage.sum_dirty_rows(self.get_published_batch())
     }
 
+    /// Returns [`Usage::large_paged_bytes`] of all dirty rows, including unpublished ones.
+    pub fn sum_large_paged_bytes(&self) -> usize {
+        self.state.usage.sum_dirty_rows(u64::MAX).large_paged_bytes
+    }
+
     /// Returns the memory of the versions that a later one has replaced.
     pub fn get_replaced_bytes(&self) -> usize {
         self.table.get_replaced_bytes()

@@ -1,7 +1,7 @@
 //! Memory accounting for the row indexes.
 //!
 //! A row is *dirty* until a sorted run holds its newest version, and *clean* afterwards. Only clean
-//! rows can be evicted, so only they count against the cache's capacity.
+//! rows can be evicted, so only they and the loans count against the cache's capacity.
 
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -13,6 +13,8 @@ use tokio::sync::Notify;
 
 use super::version::Row;
 
+/// A smaller dirty row always counts against the memtables.
+const MIN_BORROWING_ROW_BYTES: usize = 256 << 10;
 /// An index reports a change once it exceeds this fraction of the capacity.
 const REPORT_DIVISOR: usize = 1 << 16;
 
@@ -21,6 +23,8 @@ const REPORT_DIVISOR: usize = 1 << 16;
 pub struct Usage {
     pub byte_count: usize,
     pub(super) probation_bytes: usize,
+    /// The part of `byte_count` that a [`super::CacheLoan`] may cover.
+    pub large_paged_bytes: usize,
     /// The number of keys that are neither request nor ledger records.
     pub data_key_count: usize,
 }
@@ -29,8 +33,11 @@ impl Usage {
     #[inline]
     pub(super) fn from_row(row: Row<'_>, is_on_probation: bool) -> Self {
         let byte_count = row.get_charged_bytes();
+        let is_large_and_paged =
+            byte_count >= MIN_BORROWING_ROW_BYTES && row.get_record().get_paged_value().is_some();
         Self {
             byte_count,
+            large_paged_bytes: if is_large_and_paged { byte_count } else { 0 },
             probation_bytes: if is_on_probation { byte_count } else { 0 },
             data_key_count: (!is_request(row.get_record().get_position())).into(),
         }
@@ -39,6 +46,7 @@ impl Usage {
     #[inline]
     pub(super) fn add(&mut self, other: Self) {
         self.byte_count += other.byte_count;
+        self.large_paged_bytes += other.large_paged_bytes;
         self.probation_bytes += other.probation_bytes;
         self.data_key_count += other.data_key_count;
     }
@@ -46,6 +54,7 @@ impl Usage {
     #[inline]
     pub(super) fn subtract(&mut self, other: Self) {
         self.byte_count -= other.byte_count;
+        self.large_paged_bytes -= other.large_paged_bytes;
         self.probation_bytes -= other.probation_bytes;
         self.data_key_count -= other.data_key_count;
     }
@@ -55,6 +64,8 @@ impl Usage {
 #[derive(Default)]
 pub(super) struct CacheUsage {
     pub capacity_bytes: AtomicUsize,
+    /// The total of all [`super::CacheLoan`].
+    pub lent_bytes: AtomicUsize,
     /// The memory of the rows, of those on probation, and of the tables.
     totals: CachePadded<[AtomicUsize; 3]>,
     /// Notified when an index has rows to free.
@@ -66,7 +77,8 @@ impl CacheUsage {
     #[inline]
     pub fn get_excess_bytes(&self) -> usize {
         let [row_bytes, _, table_bytes] = self.totals.each_ref().map(|total| total.load(Relaxed));
-        (row_bytes + table_bytes).saturating_sub(self.capacity_bytes.load(Relaxed)).min(row_bytes)
+        let used_bytes = row_bytes + table_bytes + self.lent_bytes.load(Relaxed);
+        used_bytes.saturating_sub(self.capacity_bytes.load(Relaxed)).min(row_bytes)
     }
 
     /// Returns whether the rows on probation have their tenth of the memory.

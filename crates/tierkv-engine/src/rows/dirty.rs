@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use tierkv_cache::LockedIndex;
+use tierkv_cache::{CacheLoan, LockedIndex};
 use tierkv_format::Position;
 use tierkv_format::key::is_request;
 use tierkv_runtime::{MemoryPool, Reservation};
@@ -19,7 +19,8 @@ struct DirtyBatch {
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct UnflushedSize {
-    /// The log bytes of the batches that no running flush covers.
+    /// The log bytes of the batches that no running flush covers, without the rows that the next
+    /// changes after a flush would log again.
     pub log_bytes: usize,
     pub memory_bytes: usize,
     pub batch_count: usize,
@@ -38,10 +39,11 @@ pub(super) struct DirtyBatches {
     /// The running flush keeps the replaced versions allocated.
     pub is_holding_versions: bool,
     reservation: Reservation,
+    pub loan: CacheLoan,
 }
 
 impl DirtyBatches {
-    pub fn new(pool: &MemoryPool) -> Self {
+    pub fn new(pool: &MemoryPool, loan: CacheLoan) -> Self {
         Self {
             batches: Vec::new(),
             position_count: 0,
@@ -50,6 +52,7 @@ impl DirtyBatches {
             flush_cut: None,
             is_holding_versions: false,
             reservation: pool.force_reserve(0),
+            loan,
         }
     }
 
@@ -64,8 +67,11 @@ impl DirtyBatches {
     pub fn update_reservation(&mut self, index: &LockedIndex<'_, '_>) {
         let usage = index.sum_dirty_rows();
         let held_bytes = if self.is_holding_versions { index.get_replaced_bytes() } else { 0 };
-        let byte_count =
-            usage.byte_count + held_bytes + self.position_count * size_of::<Position>();
+        let paged_bytes = index.sum_large_paged_bytes();
+        self.loan.resize(paged_bytes);
+        let uncovered_bytes = paged_bytes - self.loan.get_byte_count();
+        let row_bytes = usage.byte_count - usage.large_paged_bytes.saturating_sub(uncovered_bytes);
+        let byte_count = row_bytes + held_bytes + self.position_count * size_of::<Position>();
         self.data_key_count = usage.data_key_count;
         match byte_count.checked_sub(self.reservation.get_byte_count()) {
             _ if index.is_closed() => self.discard_batches(),
@@ -76,7 +82,8 @@ impl DirtyBatches {
 
     pub fn get_size(&self) -> UnflushedSize {
         UnflushedSize {
-            log_bytes: self.log_bytes,
+            // Pages take up to twice the encoded length.
+            log_bytes: self.log_bytes.saturating_sub(self.loan.get_byte_count() / 2),
             memory_bytes: self.reservation.get_byte_count(),
             batch_count: self.batches.len(),
             data_key_count: self.data_key_count,
@@ -114,6 +121,7 @@ impl DirtyBatches {
 
     pub fn discard_batches(&mut self) {
         self.batches = Vec::new();
+        self.loan.resize(0);
         self.reservation.shrink(usize::MAX);
     }
 

@@ -59,7 +59,7 @@ impl RowState {
                 .row_cache
                 .create_replica_index(flushed_batch, tree.get_shape().run_count == 0),
             base: RwLock::new(Some(Base { tree, flushed_batch })),
-            dirty: Mutex::new(DirtyBatches::new(pool)),
+            dirty: Mutex::new(DirtyBatches::new(pool, engine.row_cache.create_loan())),
             loader: Loader::new(engine.read_memory.clone()),
         })
     }
@@ -150,6 +150,10 @@ impl RowState {
             index.publish(batch);
             dirty.update_reservation(index);
         });
+        if dirty.loan.get_byte_count() > 0 {
+            drop(dirty);
+            self.cache.start_eviction();
+        }
     }
 
     /// Makes a published tree visible. If `is_flushed`, it holds the rows of the running flush.

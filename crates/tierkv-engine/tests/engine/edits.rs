@@ -110,6 +110,18 @@ async fn edit_of_a_wide_hash_removes_its_expired_fields() {
     assert_eq!(read_record(&cluster.take_over().await, "key").await.unwrap(), expected);
 }
 
+#[tokio::test(start_paused = true)]
+async fn changing_values_above_memtable_bytes_do_not_make_each_commit_flush() {
+    let mut cluster = Cluster::create(1).await;
+    cluster.config.memtable_bytes = 128 << 10;
+    let node = cluster.take_over().await;
+    set_fields(&node, "key", 0..15_000, "first".into());
+    for field in 0..20 {
+        get_reply(set_fields(&node, "key", field..field + 1, "new".into())).await.unwrap();
+    }
+    assert_eq!(node.engine.get_statistics().flushes_total, 0);
+}
+
 /// Returns whether successors have the rows of an owner that edits them during its flushes.
 async fn are_edits_replayed(seed: u64) -> bool {
     let (mut cluster, mut random) = (Cluster::create(seed).await, StdRng::seed_from_u64(seed));
