@@ -86,7 +86,8 @@ impl EngineStatistics {
         Self {
             queue_bytes: engine.queue_memory.get_used_bytes() as u64,
             queue_limit_bytes: engine.queue_memory.get_limit_bytes() as u64,
-            memtable_bytes: engine.memtable_memory.get_used_bytes() as u64,
+            memtable_bytes: (engine.memtable_memory.get_used_bytes()
+                + engine.row_cache.get_lent_bytes()) as u64,
             block_filter_bytes: engine.block_filter_memory.get_used_bytes() as u64,
             replica_count: engine.replicas.count_started_replicas() as u64,
             replica_bytes: engine.replicas.memory.get_used_bytes() as u64,
