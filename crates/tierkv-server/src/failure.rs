@@ -3,6 +3,8 @@
 use std::fmt;
 use std::sync::Arc;
 
+use crate::pipeline::Refusal;
+
 /// An error that clients answer by sending the command again.
 #[derive(Clone, Debug)]
 pub(crate) enum Redirect {
@@ -48,6 +50,40 @@ pub(crate) enum Failure {
     Invalid(String),
     LostDeletes(String),
     Erased,
+    /// An entry node reached no owner by the command's deadline.
+    NoOwner,
+    /// A loaded reply exceeds the credit of its batch. The entry node repeats the read.
+    NoCredit {
+        reply_bytes: u32,
+    },
+    Forwarded(Arc<ForwardedFailure>),
+}
+
+/// The failure of a command on its owner.
+#[derive(Debug)]
+pub(crate) struct ForwardedFailure {
+    pub code_index: usize,
+    pub cause: Cause,
+    /// The error reply, with its code.
+    pub message: Box<str>,
+}
+
+/// What a failure implies for the later commands of its connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Cause {
+    Other,
+    /// Data was unavailable, so a backlog of reads is shed.
+    Unavailable,
+    /// The read may have been shed.
+    Overdue,
+    QueueFull,
+    Superseded,
+}
+
+impl Cause {
+    /// In the order of their numbers on a link.
+    pub const ALL: [Self; 5] =
+        [Self::Other, Self::Unavailable, Self::Overdue, Self::QueueFull, Self::Superseded];
 }
 
 /// The labels of the error counters.
@@ -81,6 +117,31 @@ impl Failure {
         }
     }
 
+    /// Returns whether a write with this failure has applied or may still apply.
+    pub fn may_apply(&self) -> bool {
+        self.get_code_index() == Self::PartialWrite.get_code_index()
+    }
+
+    /// Returns `None` unless an entry node repeats the command instead of sending this error.
+    pub fn to_refusal(&self) -> Option<Refusal> {
+        match *self {
+            Self::Redirect(_) => Some(Refusal::NoOwner { epoch: 0 }),
+            Self::NoCredit { reply_bytes } => Some(Refusal::NoCredit { reply_bytes }),
+            _ => None,
+        }
+    }
+
+    pub fn get_cause(&self) -> Cause {
+        match self {
+            Self::Unavailable(_) => Cause::Unavailable,
+            Self::Overdue => Cause::Overdue,
+            Self::WriteQueueFull => Cause::QueueFull,
+            Self::WriteSuperseded => Cause::Superseded,
+            Self::Forwarded(failure) => failure.cause,
+            _ => Cause::Other,
+        }
+    }
+
     /// Returns an index into [`FAILURE_CODES`].
     pub fn get_code_index(&self) -> usize {
         match self {
@@ -88,24 +149,28 @@ impl Failure {
             Self::Redirect(_) => 0,
             Self::Unavailable(_)
             | Self::Overdue
+            | Self::NoOwner
             | Self::DiskOverloaded
             | Self::WriteExpired
             | Self::WriteSuperseded => 2,
             Self::Corrupt(_) => 3,
-            Self::WriteQueueFull | Self::ClientBuffersFull => 4,
+            Self::WriteQueueFull | Self::ClientBuffersFull | Self::NoCredit { .. } => 4,
             Self::Indeterminate(_) | Self::PartialWrite => 5,
             Self::NoWatch(_) => 6,
             Self::UsedId | Self::ExpiredId => 7,
             Self::Invalid(_) => 8,
             Self::LostDeletes(_) => 9,
             Self::Erased => 10,
+            Self::Forwarded(failure) => failure.code_index,
         }
     }
 
     /// Returns the error reply for a command on `slot`.
     pub fn describe(&self, slot: u16) -> impl fmt::Display {
         fmt::from_fn(move |formatter| {
-            write!(formatter, "{} ", FAILURE_CODES[self.get_code_index()])?;
+            if !matches!(self, Self::Forwarded(_)) {
+                write!(formatter, "{} ", FAILURE_CODES[self.get_code_index()])?;
+            }
             formatter.write_str(match self {
                 Self::Redirect(redirect) => match redirect {
                     Redirect::Moved(address) | Redirect::StaleMoved(address) => {
@@ -117,7 +182,7 @@ impl Failure {
                     }
                     Redirect::TryAgain => "the owner of the slot is changing",
                 },
-                Self::Unavailable(reason) => reason,
+                Self::Unavailable(reason) => reason,Self::Forwarded(failure) => &failure.message, Self::NoOwner => "this node reached no owner of the slot in time; see `tierkv status`",
                 Self::Overdue => "the read did not finish within read_timeout of its arrival",
                 Self::DiskOverloaded => "too many SSD reads are queued",
                 Self::WriteExpired => {
@@ -130,7 +195,7 @@ impl Failure {
                 Self::Corrupt(reason) | Self::Invalid(reason) | Self::LostDeletes(reason) => reason,
                 Self::Erased => return write!(formatter, "{}", tierkv_engine::WriteError::Erased),
                 Self::WriteQueueFull => "the write queue is full; the write was not applied",
-                Self::ClientBuffersFull => {
+                Self::ClientBuffersFull | Self::NoCredit { .. } => {
                     "the client buffer limit is reached; the command was not applied"
                 }
                 Self::Indeterminate(reason) => {

@@ -12,6 +12,7 @@ mod handlers;
 mod link;
 mod monitoring;
 mod network;
+mod pipeline;
 mod scripts;
 mod security;
 mod server;

@@ -72,6 +72,8 @@ pub struct Server {
     pub(crate) connections: TaskTracker,
     /// Each connection that its client closed with an unanswered write holds a clone.
     pub(crate) abandonment_token: Arc<()>,
+    /// Each forwarded batch with extra credit holds a clone.
+    pub(crate) extra_credit_token: Arc<()>,
     connection_count: Arc<AtomicUsize>,
     pub(crate) slot_reservations: SlotReservations,
     pub(crate) refused_connection_count: AtomicU64,
@@ -113,6 +115,7 @@ impl Server {
             is_draining: AtomicBool::new(false),
             drain_request: CancellationToken::new(),
             abandonment_token: Arc::default(),
+            extra_credit_token: Arc::default(),
             connection_count: Arc::default(),
             slot_reservations: SlotReservations::default(),
             refused_connection_count: AtomicU64::new(0),
@@ -166,6 +169,7 @@ impl Server {
                 TaskClass::Current,
                 join(accept_links(worker.clone(), network), driver).map(drop),
             ),
+            cached_links: vec![None; self.slot_map.get_namespace_count().into()].into(),
             server: self.clone(),
             routes,
             metrics,

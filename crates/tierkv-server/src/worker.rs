@@ -14,7 +14,8 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::buffer_pool::BufferPool;
 use crate::connection::{
-    Commit, Connection, PlainTransport, PollMonitor, ThroughputWindow, Transport, WriteScheduler,
+    CachedLink, Commit, Connection, PlainTransport, PollMonitor, ThroughputWindow, Transport,
+    WriteScheduler,
 };
 use crate::failure::{Failure, Redirect};
 use crate::link::LinkTable;
@@ -46,6 +47,8 @@ pub struct Worker {
     pub(crate) commit_window: Mutex<ThroughputWindow>,
     pub(crate) buffer_pool: Arc<BufferPool>,
     pub(crate) poll_monitor: PollMonitor,
+    /// By namespace.
+    pub(crate) cached_links: Mutex<Vec<Option<CachedLink>>>,
     pub(crate) links: Mutex<LinkTable>,
     pub(crate) _link_listener: Task<()>,
 }

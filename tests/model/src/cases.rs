@@ -63,7 +63,7 @@ pub fn list_cases() -> Vec<Case> {
     cases.extend(list_small_cases("pipeline", crate::pipeline::Pipeline, {
         use crate::pipeline::Defect::*;
         &[
-            SendBeforeAcceptance,
+            UnknownPredecessorPasses,
             AcceptBeforeQueue,
             OwnerContinuesAfterRefusal,
             ChangeEpochInFlight,

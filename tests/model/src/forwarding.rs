@@ -1,4 +1,4 @@
-//! The order of one connection's commands on one slot, through an entry node (F4).
+//! The order of one connection's commands on one slot, if the entry node or the owner is of 0.2.0.
 //!
 //! The slot is a log of writes, and a read returns its length. An owner that has been replaced can
 //! neither commit nor confirm, as the ownership model shows, so it refuses.

@@ -1,5 +1,4 @@
-//! The order of one connection's commands on one slot, if a batch starts as soon as the owner has
-//! accepted the previous one. `journal/pipeline-order.md` has the rules O1 to O6.
+//! The order of one connection's forwarded commands on one slot (F4-F6).
 //!
 //! The slot is a log of writes, and a command's reply is the length of the log after it. Each epoch
 //! has its own owner. One that has been replaced can neither commit nor confirm.
@@ -14,7 +13,7 @@ const OTHER_WRITE: usize = usize::MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Defect {
-    SendBeforeAcceptance,
+    UnknownPredecessorPasses,
     AcceptBeforeQueue,
     OwnerContinuesAfterRefusal,
     ChangeEpochInFlight,
@@ -47,27 +46,36 @@ struct Command {
     progress: Progress,
 }
 
-impl Command {
-    fn is_in_flight(&self) -> bool {
-        matches!(self.progress, Progress::Sent | Progress::Accepted(_))
-    }
+#[derive(Clone, Copy, Debug, Hash, PartialEq)]
+struct Attempt {
+    index: usize,
+    has_predecessor: bool,
+    /// That on the owner. `Refused` means that the command never started.
+    progress: Progress,
+    /// The entry node has the outcome.
+    is_reported: bool,
 }
 
 #[derive(Clone, Debug, Default, Hash, PartialEq)]
-struct Batch {
+struct Stream {
     epoch: usize,
-    /// Each command's index, and its progress on the owner.
-    commands: Vec<(usize, Progress)>,
+    attempts: Vec<Attempt>,
+    /// The owner has the state of the stream, and knows whether it has refused a command.
+    has_refusal: Option<bool>,
     is_link_broken: bool,
     is_fenced: bool,
-    /// The entry node no longer waits for it.
-    is_abandoned: bool,
+}
+
+impl Stream {
+    fn is_in_flight(&self) -> bool {
+        self.attempts.iter().any(|attempt| !attempt.is_reported)
+    }
 }
 
 #[derive(Clone, Debug, Default, Hash, PartialEq)]
 pub struct State {
     commands: Vec<Command>,
-    batches: Vec<Batch>,
+    streams: Vec<Stream>,
     /// The committed writes, and then those in the owner's queue.
     log: Vec<usize>,
     committed_length: usize,
@@ -83,26 +91,32 @@ impl Pipeline {
     }
 
     fn add_send_step(&self, steps: &mut Steps<'_, State>) {
-        let State { commands, batches, known_epoch, .. } = steps.state;
+        let State { commands, streams, known_epoch, .. } = steps.state;
         let is_waiting = |command: &Command| command.progress == Progress::Waiting;
-        let Some(first_index) = commands.iter().position(is_waiting) else { return };
-        let is_blocked = commands[..first_index].iter().any(|command| match command.progress {
-            Progress::Sent => !self.has_defect(Defect::SendBeforeAcceptance),
-            progress => progress == Progress::NotApplied,
+        let Some(index) = commands.iter().position(is_waiting) else { return };
+        let open_stream = streams.last().filter(|stream| {
+            stream.is_in_flight()
+                && (stream.epoch == *known_epoch || !self.has_defect(Defect::ChangeEpochInFlight))
         });
-        let open_batch = batches.iter().rfind(|batch| !batch.is_abandoned);
+        let has_predecessor = open_stream.is_some_and(|stream| {
+            stream.attempts.iter().any(|attempt| commands[attempt.index].is_write)
+        });
         // A send on a broken link equals one just before the break.
-        if is_blocked || open_batch.is_some_and(|batch| batch.is_link_broken) {
+        if commands[..index].iter().any(|command| command.progress == Progress::NotApplied)
+            || open_stream.is_some_and(|stream| {
+                stream.is_link_broken || (commands[index].is_write && !has_predecessor)
+            })
+        {
             return;
         }
-        let epoch = (open_batch.filter(|_| !self.has_defect(Defect::ChangeEpochInFlight)))
-            .map_or(*known_epoch, |batch| batch.epoch);
-        let count = commands[first_index..].iter().take_while(|next| is_waiting(next)).count();
-        steps.add(ENTRY_NODE, "sends a batch", |state| {
-            let indexes = first_index..first_index + count;
-            indexes.clone().for_each(|index| state.commands[index].progress = Progress::Sent);
-            let commands = indexes.map(|index| (index, Progress::Sent)).collect();
-            state.batches.push(Batch { epoch, commands, ..Batch::default() });
+        steps.add(ENTRY_NODE, "sends a command", |state| {
+            if open_stream.is_none() {
+                state.streams.push(Stream { epoch: state.known_epoch, ..Stream::default() });
+            }
+            let attempt =
+                Attempt { index, has_predecessor, progress: Progress::Sent, is_reported: false };
+            state.streams.last_mut().expect("a stream is open").attempts.push(attempt);
+            state.commands[index].progress = Progress::Sent;
         });
     }
 
@@ -111,7 +125,7 @@ impl Pipeline {
         let commands = &steps.state.commands;
         let is_not_applied = |command: &Command| command.progress == Progress::NotApplied;
         let Some(index) = commands.iter().position(is_not_applied) else { return };
-        if commands[index..].iter().any(Command::is_in_flight)
+        if commands.iter().any(|command| command.progress == Progress::Sent)
             && !self.has_defect(Defect::RetryBeforeLaterOutcomes)
         {
             return;
@@ -130,10 +144,7 @@ impl Pipeline {
         }
         steps.add(ENTRY_NODE, "retries a command", |state| {
             for command in &mut state.commands[index..] {
-                let is_stale_read = !command.is_write
-                    && matches!(command.progress, Progress::Completed(_))
-                    && !self.has_defect(Defect::RetryKeepsLaterReads);
-                if is_not_applied(command) || is_stale_read {
+                if is_not_applied(command) {
                     command.progress = Progress::Waiting;
                 }
             }
@@ -151,27 +162,35 @@ impl Pipeline {
         }
     }
 
-    fn add_owner_steps(&self, steps: &mut Steps<'_, State>, batch_index: usize) {
-        let (state, batch) = (steps.state, &steps.state.batches[batch_index]);
-        for (offset, &(index, progress)) in batch.commands.iter().enumerate() {
+    fn add_owner_steps(&self, steps: &mut Steps<'_, State>, stream_index: usize) {
+        let (state, stream) = (steps.state, &steps.state.streams[stream_index]);
+        if !stream.attempts.iter().any(|attempt| matches!(attempt.progress, Progress::Accepted(_)))
+        {
+            steps.add(stream.epoch, "forgets the stream", |state| {
+                state.streams[stream_index].has_refusal = None
+            });
+        }
+        for (offset, &Attempt { index, has_predecessor, progress, .. }) in
+            stream.attempts.iter().enumerate()
+        {
             let Command { is_write, progress: entry_progress } = state.commands[index];
             let set_progress = |state: &mut State, progress| {
-                state.batches[batch_index].commands[offset].1 = progress;
+                state.streams[stream_index].attempts[offset].progress = progress;
             };
             if let Progress::Accepted(length) = progress {
                 if length <= state.committed_length {
-                    steps.add(batch.epoch, "completes a command", |state| {
+                    steps.add(stream.epoch, "completes a command", |state| {
                         set_progress(state, Progress::Completed(length))
                     });
                 }
                 if !is_write {
-                    steps.add(batch.epoch, "fails a read", |state| {
+                    steps.add(stream.epoch, "fails a read", |state| {
                         set_progress(state, Progress::NotApplied)
                     });
                 } else if self.has_defect(Defect::AcceptBeforeQueue)
                     && state.log[state.committed_length..].last() == Some(&index)
                 {
-                    steps.add(batch.epoch, "drops an accepted write", |state| {
+                    steps.add(stream.epoch, "drops an accepted write", |state| {
                         state.log.pop();
                         set_progress(state, Progress::NotApplied)
                     });
@@ -180,18 +199,24 @@ impl Pipeline {
             if progress != Progress::Sent {
                 continue;
             }
-            steps.add(batch.epoch, "refuses", |state| {
-                let is_single = self.has_defect(Defect::OwnerContinuesAfterRefusal);
-                let rest = state.batches[batch_index].commands[offset..].iter_mut();
-                rest.take(if is_single { 1 } else { COMMAND_COUNT })
-                    .for_each(|(_, progress)| *progress = Progress::NotApplied);
+            steps.add(stream.epoch, "refuses", |state| {
+                state.streams[stream_index].has_refusal = Some(true);
+                set_progress(state, Progress::Refused);
             });
-            if batch.epoch == state.epoch && !batch.is_fenced {
-                steps.add(batch.epoch, "accepts a command", |state| {
+            let may_follow = match stream.has_refusal {
+                None => self.has_defect(Defect::UnknownPredecessorPasses),
+                Some(has_refusal) => {
+                    !has_refusal || self.has_defect(Defect::OwnerContinuesAfterRefusal)
+                }
+            };
+            if stream.epoch == state.epoch && !stream.is_fenced && (!has_predecessor || may_follow)
+            {
+                steps.add(stream.epoch, "accepts a command", |state| {
                     if is_write {
                         state.log.push(index);
                         state.has_late_write |= entry_progress == Progress::Indeterminate;
                     }
+                    state.streams[stream_index].has_refusal = Some(false);
                     set_progress(state, Progress::Accepted(state.log.len()));
                 });
             }
@@ -199,42 +224,35 @@ impl Pipeline {
         }
     }
 
-    fn add_link_steps(&self, steps: &mut Steps<'_, State>, batch_index: usize) {
-        let (state, batch) = (steps.state, &steps.state.batches[batch_index]);
-        let has_progress =
-            |test: fn(Progress) -> bool| batch.commands.iter().any(|command| test(command.1));
-        if batch.is_abandoned {
-            return;
-        }
-        if batch.is_link_broken {
-            if batch.is_fenced
-                || state.known_epoch > batch.epoch
-                || batch.commands.iter().all(|(index, _)| !state.commands[*index].is_write)
-                || self.has_defect(Defect::BrokenLinkIsEvidence)
-            {
-                steps.add(ENTRY_NODE, "abandons a batch", |state| {
-                    state.batches[batch_index].is_abandoned = true;
-                    for (index, _) in &batch.commands {
-                        let Command { is_write, progress } = &mut state.commands[*index];
-                        *progress =
-                            if *is_write { Progress::Indeterminate } else { Progress::NotApplied };
-                    }
-                });
-            }
-            return;
-        }
-        if !has_progress(|progress| matches!(progress, Progress::Sent | Progress::NotApplied)) {
-            steps.add(ENTRY_NODE, "receives the acceptance", |state| {
-                for (index, _) in &batch.commands {
-                    state.commands[*index].progress = Progress::Accepted(0);
-                }
-            });
-        }
-        if !has_progress(|progress| matches!(progress, Progress::Sent | Progress::Accepted(_))) {
-            steps.add(ENTRY_NODE, "receives the outcomes", |state| {
-                for (index, progress) in state.batches.remove(batch_index).commands {
-                    state.commands[index].progress = progress;
-                }
+    fn add_link_steps(&self, steps: &mut Steps<'_, State>, stream_index: usize) {
+        let (state, stream) = (steps.state, &steps.state.streams[stream_index]);
+        let is_settled = stream.is_fenced
+            || state.known_epoch > stream.epoch
+            || self.has_defect(Defect::BrokenLinkIsEvidence);
+        let attempts =
+            stream.attempts.iter().enumerate().filter(|(_, attempt)| !attempt.is_reported);
+        for (rank, (offset, &Attempt { index, progress, .. })) in attempts.enumerate() {
+            let is_write = state.commands[index].is_write;
+            let is_repeated = !is_write
+                && state.commands[..index]
+                    .iter()
+                    .any(|command| command.progress == Progress::NotApplied)
+                && !self.has_defect(Defect::RetryKeepsLaterReads);
+            let progress = match progress {
+                _ if stream.is_link_broken && !is_write => Progress::NotApplied,
+                _ if stream.is_link_broken && is_settled => Progress::Indeterminate,
+                _ if stream.is_link_broken => continue,
+                // Only a refusal overtakes earlier outcomes.
+                Progress::Refused => Progress::NotApplied,
+                Progress::Sent | Progress::Accepted(_) => continue,
+                _ if rank > 0 => continue,
+                _ if is_repeated => Progress::NotApplied,
+                progress => progress,
+            };
+            steps.add(ENTRY_NODE, "learns an outcome", |state| {
+                state.commands[index].progress = progress;
+                state.streams[stream_index].attempts[offset].is_reported = true;
+                state.streams.retain(|stream| stream.is_link_broken || stream.is_in_flight());
             });
         }
     }
@@ -242,7 +260,9 @@ impl Pipeline {
 
 /// Ends the epoch. The owner does not know the outcome of its first `uploaded_length` log entries.
 fn start_next_epoch(state: &mut State, uploaded_length: usize) {
-    for (index, progress) in state.batches.iter_mut().flat_map(|batch| &mut batch.commands) {
+    for Attempt { index, progress, .. } in
+        state.streams.iter_mut().flat_map(|stream| &mut stream.attempts)
+    {
         if let Progress::Accepted(length) = *progress {
             let may_apply = state.commands[*index].is_write && length <= uploaded_length;
             *progress = if may_apply { Progress::Indeterminate } else { Progress::NotApplied };
@@ -277,21 +297,21 @@ impl Protocol for Pipeline {
         if !state.log.contains(&OTHER_WRITE) {
             steps.add(ENVIRONMENT, "another client writes", |state| state.log.push(OTHER_WRITE));
         }
-        if !state.has_link_broken && !state.batches.is_empty() {
+        if !state.has_link_broken && !state.streams.is_empty() {
             steps.add(ENVIRONMENT, "the link breaks", |state| {
                 state.has_link_broken = true;
-                state.batches.iter_mut().for_each(|batch| batch.is_link_broken = true);
+                state.streams.iter_mut().for_each(|stream| stream.is_link_broken = true);
             });
         }
         steps.add(state.epoch, "fences the link", |state| {
-            state.batches.iter_mut().for_each(|batch| batch.is_fenced = batch.is_link_broken);
+            state.streams.iter_mut().for_each(|stream| stream.is_fenced = stream.is_link_broken);
         });
         steps.add(ENTRY_NODE, "learns the epoch", |state| state.known_epoch = state.epoch);
         self.add_send_step(steps);
         self.add_retry_steps(steps);
-        for batch_index in 0..state.batches.len() {
-            self.add_owner_steps(steps, batch_index);
-            self.add_link_steps(steps, batch_index);
+        for stream_index in 0..state.streams.len() {
+            self.add_owner_steps(steps, stream_index);
+            self.add_link_steps(steps, stream_index);
         }
     }
 
@@ -320,13 +340,11 @@ impl Protocol for Pipeline {
         ])
     }
 
-    /// A write of a third batch has completed after a lost write, while the second is still in flight.
+    /// After a lost write, two further ones are queued in the next epoch before either has an outcome.
     fn is_goal(&self, state: &State) -> bool {
         let progress: Vec<_> = state.commands.iter().map(|command| command.progress).collect();
-        matches!(
-            progress[..],
-            [Progress::Indeterminate, .., Progress::Accepted(_), Progress::Completed(_)]
-        ) && state.commands.iter().all(|command| command.is_write)
+        matches!(progress[..], [Progress::Indeterminate, Progress::Sent, Progress::Sent])
+            && state.log.ends_with(&[1, 2])
             && state.epoch == MAX_EPOCH
     }
 }

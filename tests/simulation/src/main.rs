@@ -11,6 +11,7 @@ use clap::Parser;
 use parking_lot::Mutex;
 use tierkv_simulation::nemesis::FaultKind;
 use tierkv_simulation::parameters::Parameters;
+use tierkv_simulation::request_path::{Workload, run_workload};
 use tierkv_simulation::{Report, run_random_scenario, run_scenario};
 
 #[global_allocator]
@@ -53,6 +54,9 @@ struct Arguments {
     /// Uses at least three nodes, and starts their replicas before the clients and the faults.
     #[arg(long)]
     replicas: bool,
+    /// Runs the black-box workload of the request path instead.
+    #[arg(long, conflicts_with_all = ["faults", "ingests", "erase_blocks", "collections"])]
+    request_path: bool,
     /// Runs each seed twice, and fails if the runs differ.
     #[arg(long)]
     replay: bool,
@@ -98,6 +102,9 @@ fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let bug = arguments.bug.map(|name| &*name.leak());
     let run_seed = |seed| {
+        if arguments.request_path {
+            return run_workload(seed, Workload::draw(seed), bug);
+        }
         let mut parameters = Parameters::draw(seed);
         parameters.fault_kinds = arguments.faults.clone().unwrap_or(parameters.fault_kinds);
         parameters.has_ingests |= arguments.ingests;

@@ -162,6 +162,15 @@ struct CachedRoute {
 pub struct RouteSnapshot(Arc<[CachedRoute]>);
 
 impl RouteSnapshot {
+    /// Returns the address of [`Route::Moved`]. It may be outdated.
+    #[inline]
+    pub fn find_owner_address(&self, namespace: NamespaceId) -> Option<&Arc<str>> {
+        match &self.0[usize::from(namespace)].route {
+            Route::Moved(address) => Some(address),
+            _ => None,
+        }
+    }
+
     /// The guard may be outdated.
     #[inline]
     pub fn find_guard(&self, namespace: NamespaceId) -> Option<&NamespaceGuard> {

@@ -7,6 +7,9 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use super::ReplyQueue;
+use crate::server::Server;
+
 /// A pipeline that has run for this long since its last hold gets whole timeouts again.
 const HOLD_RETENTION: Duration = Duration::from_secs(2);
 
@@ -14,11 +17,7 @@ const HOLD_RETENTION: Duration = Duration::from_secs(2);
 const SHEDDING_FACTOR: u32 = 2;
 
 /// Returns whether a read that was overdue at `time` may have been shed, and so must not prolong the shedding.
-pub(super) fn is_shed_read(
-    time: Instant,
-    read_timeout: Duration,
-    last_load_failure: Option<Instant>,
-) -> bool {
+fn is_shed_read(time: Instant, read_timeout: Duration, last_load_failure: Option<Instant>) -> bool {
     last_load_failure.is_some_and(|failure_time| {
         time < failure_time + SHEDDING_FACTOR * read_timeout + read_timeout / 10
     })
@@ -37,13 +36,32 @@ pub(crate) struct Backlog {
 }
 
 impl Backlog {
+    #[inline]
+    pub fn get_start_time(&self) -> Option<Instant> {
+        self.start_time
+    }
+
     pub(super) fn record_stall(&mut self, now: Instant, is_held: bool) {
         self.start_time.get_or_insert(now);
         self.held_since = is_held.then_some(now);
     }
 
+    /// Call it before each batch of commands.
     #[inline]
-    pub(super) fn record_resumption(&mut self, now: Instant) {
+    pub(super) fn begin_step(&mut self, server: &Server, replies: &mut ReplyQueue, now: Instant) {
+        if let Some(time) = replies.last_overdue_time.take()
+            && !is_shed_read(time, server.config.read_timeout.get(), replies.last_load_failure)
+        {
+            replies.last_load_failure = Some(time);
+        }
+        self.record_resumption(now);
+        self.is_store_overloaded = self.start_time.is_some()
+            && replies.get_running_cost().read_count > 0
+            && server.engine.get_store().is_overloaded();
+    }
+
+    #[inline]
+    fn record_resumption(&mut self, now: Instant) {
         if let Some(held_since) = self.held_since.take() {
             self.held_duration += now - held_since;
             self.hold_end_time = Some(now);

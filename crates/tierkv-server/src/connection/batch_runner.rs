@@ -7,23 +7,21 @@ use tierkv_cluster::RoundTicket;
 use tierkv_commands::CommandKind;
 use tokio::time::Instant;
 
-use super::COMMANDS_PER_STEP;
-use super::backlog::{Backlog, is_shed_read};
+use super::backlog::Backlog;
 use super::cpu_prefetch::CpuPrefetcher;
 use super::flow_control::FlowControl;
 use super::input::Next;
-use super::limits::{Limits, may_start_late_write};
+use super::limits::{Limits, REPLY_BYTES_PER_STEP, Step, may_start_late_write};
 use super::load_window::LoadWindow;
 use super::reader::Reader;
 use super::request_batch::RequestBatch;
 use super::transport::{PeerState, Transport};
 use super::write_gate::MAX_CONTINUATION_COUNT;
+use super::write_kind::WriteKind;
 use super::write_scheduler::ReplyTurn;
 use crate::handlers::{Flow, Session};
 use crate::monitoring::CommandLabel;
 use crate::worker::Worker;
-
-const REPLY_BYTES_PER_STEP: usize = 128 * 1024;
 
 /// Why a connection starts no further command.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -39,7 +37,7 @@ pub(super) enum Stall {
 }
 
 pub(super) struct Budget {
-    pub limits: &'static Limits,
+    pub limits: Limits,
     /// The released replies that the client has not taken.
     pub unsent_bytes: usize,
 }
@@ -55,6 +53,8 @@ pub(super) struct BatchRunner {
     /// have taken effect on another node, so its confirmation must start afterwards.
     ticket: Option<RoundTicket>,
     stall: Stall,
+    /// Since when a forwarding port has made no progress, and has waited only for reads.
+    hold_start_time: Option<Instant>,
     /// The consecutive commands that bypassed the limits. The write gate counts only those that reach it.
     continuation_count: u32,
     /// The size of the replies to a recent large batch.
@@ -74,6 +74,7 @@ impl BatchRunner {
             reply_turn: ReplyTurn::new(&worker.write_scheduler),
             ticket: None,
             stall: Stall::Input,
+            hold_start_time: None,
             continuation_count: 0,
             expected_reply_bytes: 0,
             batch_start_time: now,
@@ -144,24 +145,12 @@ impl BatchRunner {
         let (start_time, old_stall) = (Instant::now(), self.stall);
         let (old_length, old_sequence) = (reader.get_length(), session.replies.get_next_sequence());
         let (backlog, replies) = (&mut self.backlog, &mut session.replies);
-        if let Some(time) = replies.last_overdue_time.take()
-            && !is_shed_read(
-                time,
-                self.worker.server.config.read_timeout.get(),
-                replies.last_load_failure,
-            )
-        {
-            replies.last_load_failure = Some(time);
-        }
-        backlog.record_resumption(start_time);
         // A backlog that is shed empties the socket before the input behind a full window arrives.
         let burst_time = reader.get_arrivals().get_burst_time();
         if replies.last_load_failure > Some(burst_time) {
             backlog.start_time.get_or_insert(burst_time);
         }
-        backlog.is_store_overloaded = backlog.start_time.is_some()
-            && replies.get_running_cost().read_count > 0
-            && self.worker.server.engine.get_store().is_overloaded();
+        backlog.begin_step(&self.worker.server, replies, start_time);
         session.write_gate.begin_batch();
         self.flow_control.begin_batch(start_time, backlog.start_time.is_none());
         let ticket = *self.ticket.get_or_insert_with(|| self.worker.routes.get_ticket());
@@ -170,8 +159,12 @@ impl BatchRunner {
         let old_reply_bytes = session.replies.get_reply_bytes();
         session.replies.reserve_bytes(self.expected_reply_bytes, &self.worker.buffer_pool);
         self.batch_start_time = start_time;
-        self.stall =
-            self.run_requests(context, session, reader, transport, ticket, get_budget(session));
+        let budget = get_budget(session);
+        let is_client_reading = budget.unsent_bytes == 0;
+        self.hold_start_time
+            .into_iter()
+            .for_each(|time| session.router.record_hold(time..start_time));
+        self.stall = self.run_requests(context, session, reader, transport, ticket, budget);
         let arrival_time = reader.get_latency_start_time();
         let reply_bytes =
             (session.replies.get_reply_bytes() - old_reply_bytes).min(REPLY_BYTES_PER_STEP);
@@ -183,14 +176,25 @@ impl BatchRunner {
                 || session
                     .proxy
                     .as_ref()
-                    .is_some_and(|proxy| proxy.dispatcher.is_holding(start_time));
+                    .is_some_and(|proxy| proxy.forwarder.get_pipeline().has_unrouted_command());
             self.backlog.record_stall(start_time, is_held);
         }
         let has_entries = session.replies.get_next_sequence() > old_sequence;
+        let is_holding = self.stall == Stall::Commands
+            && session.proxy.is_some()
+            && is_client_reading
+            && !session.write_gate.has_unanswered_write(&session.replies);
+        self.hold_start_time = is_holding.then(|| {
+            self.hold_start_time
+                .filter(|_| !has_entries || session.replies.has_released_failure)
+                .unwrap_or(start_time)
+        });
         if has_entries {
+            transport.record_batch(session.replies.needs_confirmation());
             let has_reads = session.replies.finish_batch(arrival_time, ticket);
-            // A round of this node would start too early for the reads that it forwards to itself.
-            transport.record_batch(has_reads && session.proxy.is_none());
+            if session.proxy.is_some() {
+                session.replies.limit_loaded_replies(usize::MAX);
+            }
             // A batch that continues a backlog belongs to the same pipeline as the write.
             if has_reads && is_behind_write && old_stall == Stall::Input {
                 self.worker.metrics.lock().counters.read_batches_behind_writes_total += 1;
@@ -221,8 +225,8 @@ impl BatchRunner {
         let cache_guard = server.engine.get_row_cache().pin();
         let routes = self.worker.routes.get_route_snapshot();
         let prefetcher = CpuPrefetcher { server, cache_guard: &cache_guard, routes };
-        let max_reply_bytes = (reply_bytes.saturating_sub(unsent_bytes))
-            .min(session.replies.get_reply_bytes() + REPLY_BYTES_PER_STEP);
+        let max_reply_bytes = reply_bytes.saturating_sub(unsent_bytes);
+        let mut step = Step::new(start_time, &session.replies);
         let backlog = self.backlog;
         let create_batch =
             |arrival| RequestBatch::new(&server.config, start_time, arrival, backlog, ticket);
@@ -230,7 +234,7 @@ impl BatchRunner {
         arrivals.select_request(input.get_length() - 1);
         let (mut batch, mut has_write) = (create_batch(arrivals.get_arrival()), false);
         let mut has_read = false;
-        for command_count in 0.. {
+        loop {
             match input.fill_window(session.is_authenticated(), server.key_hasher) {
                 Ok(true) => {}
                 Ok(false) => return Stall::Input,
@@ -241,25 +245,27 @@ impl BatchRunner {
             }
             let write = input.peek_write();
             let is_continuation = self.continuation_count < MAX_CONTINUATION_COUNT
-                && write.is_some_and(|write| match (write.first_position, &session.proxy) {
-                    (Some(position), Some(proxy)) => {
-                        proxy.dispatcher.is_continuation(position, write.kind, start_time)
-                    }
-                    (Some(position), None) => session.write_gate.is_continuation(position),
-                    (None, _) => false,
-                });
+                && write
+                    .filter(|write| write.kind == WriteKind::Expiry || session.proxy.is_none())
+                    .and_then(|write| write.first_position)
+                    .is_some_and(|position| session.write_gate.is_continuation(position));
             let cost = session.replies.get_running_cost();
             if is_continuation {
                 // A delay could let the deadline pass between an `HSET` and its `EXPIRE`.
             } else if unsent_bytes >= limits.unsent_bytes {
                 return Stall::Output;
-            } else if command_count >= COMMANDS_PER_STEP
+            } else if step.is_full(&session.replies)
                 || session.replies.get_reply_bytes() >= max_reply_bytes
                 || (session.replies.get_entry_count() >= limits.unanswered_command_count
                     && !(write.is_some()
                         && may_start_late_write(&batch, session.replies.get_entry_count())))
                 || cost.request_bytes >= limits.request_bytes
                 || cost.read_count >= limits.read_count
+                || session.proxy.as_ref().is_some_and(|proxy| {
+                    proxy
+                        .forwarder
+                        .is_full(&limits, session.replies.get_reply_bytes() + unsent_bytes)
+                })
             {
                 break;
             }
@@ -289,20 +295,27 @@ impl BatchRunner {
                 Next::Request(ref request)
                     if is_reset
                         && request.command.kind == CommandKind::Read
-                        && !session.is_in_transaction() => {}
+                        && !session.is_in_transaction() =>
+                {
+                    step.record_skipped_request()
+                }
                 Next::Request(ref request) => {
                     if !has_read && request.command.kind == CommandKind::Read {
                         has_read = true;
                         arrivals.record_data_commands(start_time);
                         self.worker.write_scheduler.record_reads(start_time);
                     }
-                    if let Flow::Blocked = session.start_command(request, &cache_guard) {
+                    if let Flow::Blocked(_) = session.start_command(request, &cache_guard) {
                         self.ticket = None;
                         return Stall::Commands;
                     }
+                    step.record_command(request.command);
                 }
-                Next::Invalid(error) => session.refuse_command(CommandLabel::INVALID, error),
-                Next::Blank => {}
+                Next::Invalid(error) => {
+                    session.refuse_command(CommandLabel::INVALID, error);
+                    step.record_skipped_request();
+                }
+                Next::Blank => step.record_skipped_request(),
             }
             input.consume_request();
             self.continuation_count = if is_continuation { self.continuation_count + 1 } else { 0 };

@@ -81,6 +81,11 @@ impl ConfirmationWaits {
         ConfirmationId(guard.get_namespace().get_id())
     }
 
+    #[inline]
+    pub fn has_current_wait(&self) -> bool {
+        self.coverage.is_some()
+    }
+
     /// Ends the current batch, and returns whether it waits.
     #[inline]
     pub fn finish_batch(&mut self, sequences: Range<u64>, ticket: RoundTicket) -> bool {

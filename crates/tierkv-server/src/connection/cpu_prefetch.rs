@@ -22,6 +22,13 @@ impl CpuPrefetcher<'_> {
         Some(self.routes.find_guard(namespace)?.get_namespace())
     }
 
+    #[inline]
+    pub fn is_local(&self, position: Position) -> bool {
+        self.routes
+            .find_guard(self.server.slot_map.get_namespace(get_position_slot(position)))
+            .is_some()
+    }
+
     /// `positions` are those of all keys, and `written_positions` those that the requests may write.
     pub fn prefetch_keys(&self, positions: &[Position], written_positions: &[Position]) {
         let row_cache = self.server.engine.get_row_cache();

@@ -15,6 +15,7 @@ use tokio::io::AsyncRead;
 use super::cpu_prefetch::CpuPrefetcher;
 use super::request_batch::RequestBatch;
 use super::write_kind::WriteKind;
+use crate::buffer_pool::BufferPool;
 
 const INITIAL_CAPACITY: usize = 4 * 1024;
 /// The buffer of a busy connection grows to this size, so that one read takes many requests.
@@ -31,6 +32,8 @@ type Positions = SmallVec<[Position; PREFETCH_WINDOW]>;
 pub(crate) struct Request<'a> {
     pub command: &'static Command,
     pub arguments: Arguments<'a>,
+    /// The RESP request that was parsed, or nothing.
+    pub frame: &'a [u8],
     pub first_key: Option<Key<'a>>,
     pub key_count: usize,
     pub batch: &'a RequestBatch,
@@ -47,7 +50,14 @@ impl<'a> Request<'a> {
         let mut keys = command.get_keys(arguments);
         let key_count = keys.len();
         let first_key = keys.next().map(|key| hasher.hash_key(key));
-        Ok(Self { command, arguments, first_key, key_count, batch })
+        Ok(Self { command, arguments, frame: &[], first_key, key_count, batch })
+    }
+
+    /// Returns the RESP array that holds `arguments`, unless they are inline or were rewritten.
+    #[inline]
+    pub fn get_encoded(&self) -> Option<&'a [u8]> {
+        let is_parsed = self.frame.as_ptr_range().contains(&self.arguments.get(0).as_ptr());
+        Some(self.frame).filter(|frame| is_parsed && frame[0] == b'*')
     }
 
     pub fn hash_keys(self, hasher: KeyHasher) -> impl Iterator<Item = Key<'a>> {
@@ -100,7 +110,7 @@ pub(super) struct Input {
 impl Input {
     pub fn new() -> Self {
         Self {
-            buffer: Vec::with_capacity(INITIAL_CAPACITY),
+            buffer: Vec::new(),
             start: 0,
             parser: RequestParser::new(RequestLimits::UNAUTHENTICATED),
             window: Vec::new(),
@@ -117,7 +127,9 @@ impl Input {
     }
 
     pub fn get_size_bytes(&self) -> usize {
-        self.buffer.capacity() + self.parser.get_size_bytes()
+        self.buffer.capacity()
+            + self.parser.get_size_bytes()
+            + self.window.capacity() * size_of::<ParsedRequest>()
     }
 
     /// Makes space for a read. Returns false if that needs a growth that `may_grow` refuses; it
@@ -127,6 +139,7 @@ impl Input {
         if self.start == self.buffer.len() {
             self.start = 0;
             self.buffer.clear();
+            self.buffer.reserve(INITIAL_CAPACITY);
         }
         let capacity = self.buffer.capacity();
         let is_small = self.is_streaming && capacity < STREAMING_CAPACITY;
@@ -190,7 +203,29 @@ impl Input {
     pub fn shrink_to(&mut self, capacity: usize) {
         if self.get_length() == 0 && self.buffer.capacity() > capacity {
             self.discard();
-            self.buffer.shrink_to(capacity.max(INITIAL_CAPACITY));
+            self.buffer.shrink_to(capacity);
+            if capacity < STREAMING_CAPACITY {
+                *self = Self { buffer: std::mem::take(&mut self.buffer), ..Self::new() };
+            }
+        }
+    }
+
+    /// Adds complete requests that come from no socket.
+    #[inline]
+    pub fn append_bytes(&mut self, bytes: &[u8], pool: &BufferPool) {
+        if self.start >= self.get_length() {
+            self.buffer.drain(..std::mem::take(&mut self.start));
+        }
+        pool.reserve_bytes(&mut self.buffer, bytes.len());
+        self.buffer.extend_from_slice(bytes);
+    }
+
+    /// Gives the buffer to `pool` if it is empty.
+    #[inline]
+    pub fn release_buffer(&mut self, pool: &BufferPool) {
+        if self.get_length() == 0 {
+            self.discard();
+            pool.release_buffer(&mut self.buffer);
         }
     }
 
@@ -239,6 +274,7 @@ impl Input {
             self.prefetched_count += 1;
             if let Some((command, position)) = request.command.zip(request.first_position)
                 && positions.last() != Some(&position)
+                && prefetcher.is_local(position)
             {
                 positions.push(position);
                 if command.role == Role::Write {
@@ -321,7 +357,8 @@ impl Input {
         let key_count = keys.len();
         let first_key =
             first_position.zip(keys.next()).map(|(position, bytes)| Key { position, bytes });
-        Next::Request(Request { command, arguments, first_key, key_count, batch })
+        let frame = &self.buffer[self.start..][..frame.get_length()];
+        Next::Request(Request { command, arguments, frame, first_key, key_count, batch })
     }
 
     #[cold]
@@ -344,9 +381,12 @@ impl Input {
         needs_reply
     }
 
+    /// Returns the size of the request.
     #[inline]
-    pub fn consume_request(&mut self) {
-        self.start += self.window[self.next_index].frame.get_length();
+    pub fn consume_request(&mut self) -> usize {
+        let byte_count = self.window[self.next_index].frame.get_length();
+        self.start += byte_count;
         self.next_index += 1;
+        byte_count
     }
 }

@@ -2,9 +2,19 @@
 //!
 //! As the client buffers fill, the limits tighten first for the connections that fill them.
 
+use std::time::Duration;
+
+use tierkv_commands::{Command, CommandId};
+use tokio::time::Instant;
+
 use super::request_batch::RequestBatch;
+use super::{COMMANDS_PER_STEP, ReplyQueue};
 use crate::server::Server;
 
+pub(super) const REPLY_BYTES_PER_STEP: usize = 128 * 1024;
+const MAX_STEP_DURATION: Duration = Duration::from_millis(2);
+
+#[derive(Clone, Copy)]
 pub(super) struct Limits {
     pub unanswered_command_count: usize,
     /// The size of the requests that wait for a commit.
@@ -17,6 +27,9 @@ pub(super) struct Limits {
     pub unsent_bytes: usize,
     /// Input that is buffered while the client does not read.
     pub input_bytes: usize,
+    /// The commands that a forwarding port keeps until their replies.
+    pub retained_bytes: usize,
+    pub allows_extra_credit: bool,
 }
 
 pub(super) const DEFAULT_LIMITS: Limits = Limits {
@@ -26,11 +39,17 @@ pub(super) const DEFAULT_LIMITS: Limits = Limits {
     reply_bytes: 8 << 20,
     unsent_bytes: 8 << 20,
     input_bytes: 256 << 20,
+    retained_bytes: 64 << 20,
+    allows_extra_credit: true,
 };
 
 /// Does not slow a client that reads its replies.
-const REDUCED_LIMITS: Limits =
-    Limits { reply_bytes: 512 << 10, unsent_bytes: 64 << 10, ..DEFAULT_LIMITS };
+const REDUCED_LIMITS: Limits = Limits {
+    reply_bytes: 512 << 10,
+    unsent_bytes: 64 << 10,
+    allows_extra_credit: false,
+    ..DEFAULT_LIMITS
+};
 
 /// Also applies to unauthenticated connections.
 pub(super) const RESTRICTED_LIMITS: Limits = Limits {
@@ -40,18 +59,61 @@ pub(super) const RESTRICTED_LIMITS: Limits = Limits {
     reply_bytes: 16 << 10,
     unsent_bytes: 16 << 10,
     input_bytes: 32 << 10,
+    retained_bytes: 64 << 10,
+    allows_extra_credit: false,
 };
 
 /// Returns the limits of an authenticated connection that has reserved `reserved_bytes`.
 #[inline]
-pub(super) fn select_limits(server: &Server, reserved_bytes: usize) -> &'static Limits {
-    let memory = &server.client_memory;
-    if memory.get_used_bytes() < memory.get_limit_bytes() / 8 {
-        &DEFAULT_LIMITS
+pub(super) fn select_limits(server: &Server, reserved_bytes: usize) -> Limits {
+    let share_bytes = server.client_memory.get_limit_bytes() / 8;
+    let limits = if server.client_memory.get_used_bytes() < share_bytes {
+        DEFAULT_LIMITS
     } else if server.is_client_memory_exhausted() || exceeds_fair_share(server, reserved_bytes) {
-        &RESTRICTED_LIMITS
+        return RESTRICTED_LIMITS;
     } else {
-        &REDUCED_LIMITS
+        REDUCED_LIMITS
+    };
+    Limits {
+        reply_bytes: limits.reply_bytes.min(share_bytes),
+        unsent_bytes: limits.unsent_bytes.min(share_bytes),
+        retained_bytes: limits.retained_bytes.min(share_bytes),
+        ..limits
+    }
+}
+
+/// Bounds the commands that start before other connections get their turn.
+pub(super) struct Step {
+    command_count: usize,
+    end_time: Instant,
+    max_reply_bytes: usize,
+}
+
+impl Step {
+    #[inline]
+    pub fn new(start_time: Instant, replies: &ReplyQueue) -> Self {
+        let max_reply_bytes = replies.get_reply_bytes() + REPLY_BYTES_PER_STEP;
+        Self { command_count: 0, end_time: start_time + MAX_STEP_DURATION, max_reply_bytes }
+    }
+
+    /// Reads the clock unless the reply or the write scheduler bounds the duration of `command`.
+    #[inline]
+    pub fn record_command(&mut self, command: &Command) {
+        use CommandId::*;
+        let is_bounded =
+            matches!(command.id, Get | MGet | HGet | HMGet | HGetAll) || command.is_write();
+        self.command_count +=
+            if is_bounded || Instant::now() < self.end_time { 1 } else { COMMANDS_PER_STEP };
+    }
+
+    #[inline]
+    pub fn record_skipped_request(&mut self) {
+        self.command_count += 1;
+    }
+
+    #[inline]
+    pub fn is_full(&self, replies: &ReplyQueue) -> bool {
+        self.command_count >= COMMANDS_PER_STEP || replies.get_reply_bytes() >= self.max_reply_bytes
     }
 }
 

@@ -18,8 +18,8 @@ pub(crate) enum ReleaseCondition {
     Committed,
     /// The reply comes from the owner of the command's slot.
     Forwarded {
-        /// It may wait for a commit or for the client, so the earlier replies of its batch must not wait for it.
-        is_behind_write: bool,
+        /// It is a read behind no write. The replies of its batch leave together with it.
+        is_fetch: bool,
     },
 }
 

@@ -11,11 +11,15 @@ use futures::future::BoxFuture;
 use tierkv_runtime::MemoryPool;
 use tokio::time::{Instant, sleep, timeout_at};
 
+/// While the client buffers are exhausted, a larger reply waits or is refused.
+pub(crate) const LARGE_REPLY_BYTES: usize = 64 * 1024;
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
 pub(crate) struct ReplyGate {
     is_closed: bool,
+    /// What remains of the credit of a forwarded batch.
+    pub credit_bytes: Option<usize>,
     /// The connection's own part of the client buffers. It does not count, because one reply may
     /// exceed `client_buffer_limit`.
     reserved_bytes: usize,
@@ -25,15 +29,17 @@ pub(crate) struct ReplyGate {
 }
 
 #[inline]
-fn is_exhausted_by_others(pool: &MemoryPool, reserved_bytes: usize) -> bool {
-    pool.get_used_bytes().saturating_sub(reserved_bytes) >= pool.get_limit_bytes()
+fn is_exhausted_by_others(pool: &MemoryPool, reserved_bytes: usize, needed_bytes: usize) -> bool {
+    let limit_bytes = pool.get_limit_bytes();
+    pool.get_used_bytes().saturating_sub(reserved_bytes) + needed_bytes.min(limit_bytes / 4)
+        >= limit_bytes
 }
 
 impl ReplyGate {
     /// Call it before each batch of commands.
     #[inline]
     pub(super) fn update_state(&mut self, pool: &MemoryPool, reserved_bytes: usize) {
-        self.is_closed = is_exhausted_by_others(pool, reserved_bytes);
+        self.is_closed = is_exhausted_by_others(pool, reserved_bytes, 0);
         self.reserved_bytes = reserved_bytes;
         if !self.is_closed && self.deadline.is_some() {
             (self.deadline, self.wait) = (None, None);
@@ -45,18 +51,35 @@ impl ReplyGate {
         self.is_closed
     }
 
+    /// Returns the size above which the reply to a read is discarded.
+    #[inline]
+    pub fn get_max_reply_bytes(&self) -> usize {
+        let max_bytes = self.credit_bytes.unwrap_or(usize::MAX);
+        if self.is_closed { max_bytes.min(LARGE_REPLY_BYTES) } else { max_bytes }
+    }
+
+    /// Returns whether other connections leave `byte_count` bytes of `pool`, or a quarter of it.
+    pub fn has_room(&self, pool: &MemoryPool, byte_count: usize) -> bool {
+        !is_exhausted_by_others(pool, self.reserved_bytes, byte_count)
+    }
+
     #[inline]
     pub fn is_waiting(&self) -> bool {
         self.wait.is_some()
     }
 
     /// Starts to wait for free memory in `pool`. Returns false if the connection has waited for `timeout`.
-    pub fn try_start_wait(&mut self, pool: &MemoryPool, timeout: Duration) -> bool {
+    pub fn try_start_wait(
+        &mut self,
+        pool: &MemoryPool,
+        needed_bytes: usize,
+        timeout: Duration,
+    ) -> bool {
         let (now, pool, reserved_bytes) = (Instant::now(), pool.clone(), self.reserved_bytes);
         self.deadline.take_if(|deadline| now > *deadline + timeout);
         let deadline = *self.deadline.get_or_insert(now + timeout);
         let wait = async move {
-            while is_exhausted_by_others(&pool, reserved_bytes) {
+            while is_exhausted_by_others(&pool, reserved_bytes, needed_bytes) {
                 sleep(POLL_INTERVAL).await;
             }
         };

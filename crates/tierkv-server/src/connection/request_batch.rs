@@ -57,12 +57,6 @@ impl RequestBatch {
         }
     }
 
-    /// Ends the waits for a commit at `time`, if they would last longer.
-    pub(super) fn limit_commit_waits(&mut self, time: Instant) {
-        self.commit_deadline = self.commit_deadline.min(time);
-        self.queued_read_deadline = self.queued_read_deadline.min(time);
-    }
-
     /// Returns whether its writes have waited for a quarter of `write_timeout`.
     #[inline]
     pub fn is_late(&self) -> bool {

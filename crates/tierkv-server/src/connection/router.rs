@@ -34,6 +34,8 @@ pub(crate) struct HeldNamespace {
     moving_since: Option<Instant>,
     /// A planned move waits for the guard, so no further commands may use it.
     is_closed: bool,
+    /// Once it is closed, the sequence number after the replies that may use it.
+    end_sequence: Option<u64>,
 }
 
 pub(crate) enum Routing<'a> {
@@ -53,6 +55,8 @@ pub(crate) struct Router {
     snapshot: Option<RouteSnapshot>,
     /// The worker's route change count at which no held namespace was moving.
     checked_change_count: u64,
+    /// [`Self::release_closed_guards`] has work to do.
+    has_closed_guard: bool,
     redirects: BTreeMap<u16, Redirect>,
     /// The results of finished waits, so that a pipeline is held once and not once per command.
     wait_results: BTreeMap<NamespaceId, Failure>,
@@ -81,6 +85,7 @@ impl Router {
             held_indexes: vec![NOT_HELD; slot_map.get_namespace_count().into()].into(),
             snapshot: None,
             checked_change_count: 0,
+            has_closed_guard: false,
             redirects: BTreeMap::new(),
             wait_results: BTreeMap::new(),
             has_wait_timed_out: false,
@@ -134,14 +139,43 @@ impl Router {
 
     /// Returns the epoch in which commands on `slot` would run now. During a planned move, only
     /// plain reads do.
-    pub(super) fn find_served_epoch(
-        &mut self,
-        slot: u16,
-        is_plain_read: impl FnOnce() -> bool,
-    ) -> Option<u64> {
-        let index = self.hold_namespace(self.slot_map.get_namespace(slot), true).ok()?;
-        let guard = &self.held[index].guard;
-        (!guard.is_read_only() || is_plain_read()).then(|| guard.get_namespace().get_epoch())
+    #[inline]
+    pub fn find_served_epoch(&mut self, slot: u16, is_plain_read: bool) -> Option<u64> {
+        let namespace = self.slot_map.get_namespace(slot);
+        if self.held_indexes[usize::from(namespace)] == NOT_HELD {
+            let routes =
+                self.snapshot.get_or_insert_with(|| self.worker.routes.get_route_snapshot());
+            if routes.find_owner_address(namespace).is_some() {
+                return None;
+            }
+        }
+        let index = self.hold_namespace(namespace, is_plain_read).ok()?;
+        let HeldNamespace { guard, is_closed, .. } = &mut self.held[index];
+        *is_closed |=
+            (!is_plain_read && guard.is_read_only()) || !guard.get_namespace().is_serving();
+        self.has_closed_guard |= *is_closed;
+        (!*is_closed).then(|| guard.get_namespace().get_epoch())
+    }
+
+    /// For a session that sends no redirects: stops using the guard of a moving namespace at once, and
+    /// releases it after its replies. `sequences` are those of the unanswered commands.
+    #[inline]
+    pub(super) fn release_closed_guards(&mut self, sequences: Range<u64>) {
+        let change_count = self.worker.routes.get_route_change_count();
+        let has_changed =
+            std::mem::replace(&mut self.checked_change_count, change_count) != change_count;
+        if !has_changed && !self.has_closed_guard {
+            return;
+        }
+        self.held.retain_mut(|held| {
+            self.held_indexes[usize::from(held.id)] = NOT_HELD;
+            held.is_closed |= held.guard.is_moving() || !held.guard.get_namespace().is_serving();
+            !held.is_closed || *held.end_sequence.get_or_insert(sequences.end) > sequences.start
+        });
+        for (index, held) in (0..).zip(&self.held) {
+            self.held_indexes[usize::from(held.id)] = index;
+        }
+        self.has_closed_guard = self.held.iter().any(|held| held.is_closed);
     }
 
     /// Returns the namespace's index in `held`, or its route if that is not local.
@@ -155,8 +189,14 @@ impl Router {
                 route => return Err(route),
             };
             *index = self.held.len() as u16;
-            let (moving_since, is_closed) = (None, false);
-            self.held.push(HeldNamespace { id: namespace, guard, moving_since, is_closed });
+            let (moving_since, is_closed, end_sequence) = Default::default();
+            self.held.push(HeldNamespace {
+                id: namespace,
+                guard,
+                moving_since,
+                is_closed,
+                end_sequence,
+            });
         }
         Ok(usize::from(*index))
     }
@@ -262,20 +302,36 @@ impl Router {
     #[cold]
     fn end_wait(&mut self) {
         self.wait = None;
-        let (now, hold_timeout) = (Instant::now(), self.worker.server.config.hold_timeout.get());
-        if let Some(start_time) = self.hold_start_time.filter(|time| now > *time + hold_timeout / 8)
-        {
-            self.long_hold = Some(start_time..now);
+        self.hold_start_time.into_iter().for_each(|time| self.record_hold(time..Instant::now()));
+    }
+
+    /// Records that no command could start during `hold`, through no fault of the client.
+    pub(super) fn record_hold(&mut self, hold: Range<Instant>) {
+        if hold.end > hold.start + self.worker.server.config.hold_timeout.get() / 8 {
+            self.long_hold = Some(hold);
         }
+    }
+
+    /// Returns the time from which the timeouts of a read in `batch` run, if it is forwarded.
+    #[inline]
+    pub fn get_read_start_time(&self, batch: &RequestBatch) -> Instant {
+        let hold = self.find_recent_hold(batch.start_time);
+        hold.map_or(batch.start_time, |hold| hold.start.max(batch.arrival.time))
+    }
+
+    #[inline]
+    fn find_recent_hold(&self, now: Instant) -> Option<&Range<Instant>> {
+        self.long_hold
+            .as_ref()
+            .filter(|hold| now < hold.end + self.worker.server.config.read_timeout.get() / 5)
     }
 
     /// Returns the deadline of a confirmation that starts at `now`, if that directly follows a long hold.
     #[inline]
     pub fn get_confirmation_deadline(&self, now: Instant) -> Option<Instant> {
-        let hold = self.long_hold.as_ref()?;
+        let hold = self.find_recent_hold(now)?;
         let read_timeout = self.worker.server.config.read_timeout.get();
-        (now < hold.end + read_timeout / 5)
-            .then(|| (hold.start + read_timeout).max(now) + read_timeout / 5)
+        Some((hold.start + read_timeout * 6 / 5).max(now + read_timeout / 30))
     }
 
     /// Returns whether a held command can now be routed.

@@ -9,7 +9,9 @@ use tierkv_format::Position;
 use tierkv_format::key::get_position_slot;
 use tokio::time::timeout;
 
-use super::{Flow, HandlerResult, Refusal, Session, get_common_slot, route_read, route_request};
+use super::{
+    Flow, HandlerResult, Refusal, Session, Wait, get_common_slot, route_read, route_request,
+};
 use crate::connection::{Cost, ReleaseCondition, Request};
 use crate::failure::Failure;
 use crate::monitoring::CommandLabel;
@@ -49,7 +51,7 @@ impl Session {
         if self.worker.server.engine.get_tree_context().disk_cache.get_usage().capacity_bytes == 0 {
             return Err(Refusal::Fixed("ERR this node has no SSD cache"));
         } else if !self.replies.is_empty() {
-            return Ok(Flow::Blocked);
+            return Ok(Flow::Blocked(Wait::Replies));
         }
         let slot = get_position_slot(cursor);
         let namespace = match route_request(&mut self.router, &mut self.replies, request, slot) {

@@ -4,7 +4,7 @@ use tierkv_commands::{Arguments, ReplyWriter};
 use tierkv_engine::{ErasureState, Transaction};
 use tierkv_format::KeyHasher;
 
-use super::{Flow, HandlerResult, Session, get_common_slot, route_request};
+use super::{Flow, HandlerResult, Session, Wait, get_common_slot, route_request};
 use crate::connection::{Cost, KeyUse, Request};
 use crate::monitoring::CommandLabel;
 
@@ -60,7 +60,7 @@ impl Session {
             .first_key
             .is_some_and(|key| self.replies.writes.get_key_use(key.position) != KeyUse::None)
         {
-            return Ok(Flow::Blocked);
+            return Ok(Flow::Blocked(Wait::Replies));
         }
         let guard = match route_request(&mut self.router, &mut self.replies, request, slot) {
             Ok(held) => held.guard.clone(),

@@ -55,11 +55,20 @@ impl Session {
         self.client_id == 0
     }
 
-    pub fn set_client_options(&mut self, protocol: Protocol, read_timeout: Option<Duration>) {
-        (self.protocol, self.router.read_timeout) = (protocol, read_timeout);
+    /// Takes the settings of the client of `command`, whose reply may have `credit_bytes`.
+    #[inline]
+    pub fn begin_forwarded_command(&mut self, command: &ForwardedCommand, credit_bytes: usize) {
+        self.protocol = if command.is_resp3 { Protocol::Resp3 } else { Protocol::Resp2 };
+        self.router.read_timeout = command.read_timeout_us.map(Duration::from_micros);
+        self.reply_gate.credit_bytes = Some(credit_bytes);
+        if let Some((write, user)) = command.write.as_ref().zip(self.user.as_mut()) {
+            self.write_gate.forwarded_result = write.inherited;
+            user.drop_erased_writes = command.drop_erased_writes;
+        }
     }
 
     /// Starts `request`, which is one of those in `command`.
+    #[inline]
     pub fn start_forwarded_request(
         &mut self,
         request: &Request<'_>,
@@ -67,14 +76,11 @@ impl Session {
         watches: &Mutex<LinkWatches>,
         cache_guard: &Guard,
     ) -> Flow {
-        if let Some(user) = &mut self.user {
-            user.drop_erased_writes = command.drop_erased_writes;
-        }
-        match (request.command.id, command.watch_id) {
+        match (request.command.id, command.watch) {
             (CommandId::Scan | CommandId::DbSize | CommandId::Keys, _) => {
-                self.start_namespace_command(request, command.slot as u16)
+                self.start_namespace_command(request, command.slot)
             }
-            (CommandId::Watch, Some(watch_id)) => {
+            (CommandId::Watch, Some((watch_id, watch_count))) => {
                 if let Err(refusal) =
                     self.check_watch_size(request, watches.lock().0.get(&watch_id))
                 {
@@ -88,19 +94,19 @@ impl Session {
                     command_count: 0,
                     reservation: self.worker.server.client_memory.force_reserve(0),
                 });
-                if stored.command_count == command.watch_count && !added.watches.is_empty() {
+                if stored.command_count == watch_count && !added.watches.is_empty() {
                     stored.command_count += 1;
                     stored.watches.extend(added.watches);
                     stored.reservation.force_grow(added.size_bytes);
                 }
                 flow
             }
-            (CommandId::Exec, Some(watch_id)) => {
+            (CommandId::Exec, Some((watch_id, watch_count))) => {
                 match watches.lock().0.get(&watch_id) {
-                    Some(stored) if stored.command_count == command.watch_count => {
+                    Some(stored) if stored.command_count == watch_count => {
                         self.watched_keys.watches = stored.watches.clone();
                     }
-                    None if command.watch_count == 0 => {
+                    None if watch_count == 0 => {
                         self.transaction
                             .iter_mut()
                             .for_each(|open| open.script.is_lookup_only = true);

@@ -12,7 +12,7 @@ use tierkv_format::{NamespaceId, ObjectInfo, SegmentId};
 use tokio::time::timeout;
 
 use super::write::reject_write;
-use super::{Flow, HandlerResult, Refusal, Session, get_keyword, route_request};
+use super::{Flow, HandlerResult, Refusal, Session, Wait, get_keyword, route_request};
 use crate::connection::{Cost, Rejection, ReleaseCondition, Request};
 use crate::failure::Failure;
 use crate::monitoring::CommandLabel;
@@ -191,7 +191,7 @@ impl Session {
         if id >= slot_map.get_namespace_count() {
             return Err(Refusal::Fixed("ERR the namespace does not exist"));
         } else if !self.replies.is_empty() {
-            return Ok(Flow::Blocked);
+            return Ok(Flow::Blocked(Wait::Replies));
         }
         let slot = *slot_map.get_slots(id).start();
         let (batch, label) = (request.batch, CommandLabel::new(request, Some(slot)));

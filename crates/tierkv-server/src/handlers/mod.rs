@@ -56,7 +56,29 @@ pub(crate) enum Flow {
     /// The command has its entry in the reply queue.
     Started,
     /// The command had no effect; start it again after the next event.
-    Blocked,
+    Blocked(Wait),
+}
+
+/// Why a command cannot start yet.
+#[derive(Clone, Copy)]
+pub(crate) enum Wait {
+    /// Earlier commands of the connection must be answered.
+    Replies,
+    /// The session waits for something of its own, such as the check of a password.
+    Session,
+    Route,
+    /// The write may be abandoned (A3-A8).
+    CloseCheck,
+    /// Another write or a `FLUSHALL` has reserved the slot.
+    Reservation,
+    /// The queue of the SSD is full.
+    Disk,
+    /// The client buffers are exhausted.
+    Memory,
+    /// The reply exceeds the credit of its forwarded batch.
+    Credit {
+        reply_bytes: u32,
+    },
 }
 
 /// An error in a command itself. `Display` gives the reply.
@@ -108,7 +130,7 @@ pub(crate) struct Session {
     watched_keys: WatchedKeys,
     watch_guard: WatchGuard,
     script_lookup: ScriptLookup,
-    read_sequence: tierkv_engine::ReadSequence,
+    pub read_sequence: tierkv_engine::ReadSequence,
     /// A command without a key is running, and later commands wait for it.
     is_behind_barrier: bool,
     /// The sequence numbers of the commands that the latest `WAIT` covered, itself included.
@@ -175,18 +197,19 @@ impl Session {
         self.replies.get_size_bytes()
             + self.watched_keys.size_bytes
             + self.watch_guard.get_size_bytes()
-            + self.proxy.as_ref().map_or(0, |proxy| proxy.dispatcher.get_size_bytes())
+            + self.proxy.as_ref().map_or(0, |proxy| proxy.forwarder.get_size_bytes())
             + self.transaction.as_ref().map_or(0, |transaction| transaction.get_size_bytes())
     }
 
     #[inline]
     pub fn start_command(&mut self, request: &Request<'_>, cache_guard: &Guard) -> Flow {
         if self.is_behind_barrier && !self.replies.is_empty() {
-            return Flow::Blocked;
+            return Flow::Blocked(Wait::Replies);
         }
         self.is_behind_barrier = false;
         if self.write_gate.is_fenced() {
-            let label = CommandLabel::new(request, request.first_key.map(|key| key.get_slot()));
+            let slot = request.first_key.filter(|_| self.proxy.is_none()).map(|key| key.get_slot());
+            let label = CommandLabel::new(request, slot);
             self.replies.push_failure(label, Failure::StaleConnection);
             return Flow::Started;
         }
@@ -204,27 +227,35 @@ impl Session {
                 result
             }
             Ok(()) if self.transaction.is_some() => self.start_in_transaction(request),
-            Ok(()) if self.proxy.is_some() => self.start_proxied_command(request),
-            Ok(()) if request.command.kind == CommandKind::Read => {
-                self.start_read(request, cache_guard)
-            }
-            Ok(()) if request.command.is_write() => self.start_write(request),
-            Ok(()) => self.start_other_command(request),
+            Ok(()) if self.proxy.is_some() => self.start_proxied_command(request, cache_guard),
+            Ok(()) => self.start_local_command(request, cache_guard),
         };
         if self.worker.server.key_sampler.is_active()
-            && let (Ok(Flow::Started), Some(key), None) = (&result, request.first_key, &self.proxy)
+            && let (Ok(Flow::Started), Some(key)) = (&result, request.first_key)
+            && self.replies.get_last_slot().is_some()
         {
             self.worker.server.key_sampler.record_key(key.bytes);
         }
         result.unwrap_or_else(|refusal| {
             if matches!(refusal, Refusal::Delayed) {
-                return Flow::Blocked;
+                return Flow::Blocked(Wait::Session);
             }
             self.refuse_command(CommandLabel::new(request, None), refusal);
             Flow::Started
         })
     }
 
+    /// Starts a command outside a transaction on this node.
+    #[inline(always)]
+    fn start_local_command(&mut self, request: &Request<'_>, cache_guard: &Guard) -> HandlerResult {
+        match request.command.kind {
+            CommandKind::Read => self.start_read(request, cache_guard),
+            CommandKind::Write => self.start_write(request),
+            CommandKind::Server => self.start_other_command(request),
+        }
+    }
+
+    /// The one access check of all ports. It runs on the entry node, before any routing.
     #[inline]
     fn check_permission(&self, request: &Request<'_>) -> HandlerResult<()> {
         let required_role = match request.command.role {
@@ -375,7 +406,7 @@ fn resolve_routing<'a>(
 ) -> Result<&'a mut HeldNamespace, Flow> {
     match routing {
         Routing::Local(held) => Ok(held),
-        Routing::Blocked => Err(Flow::Blocked),
+        Routing::Blocked => Err(Flow::Blocked(Wait::Route)),
         Routing::Refused(failure) => {
             replies.push_failure(CommandLabel::new(request, Some(slot)), failure);
             Err(Flow::Started)

@@ -12,17 +12,15 @@ use tierkv_runtime::MemoryPool;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::time::{Instant, timeout_at};
 
-use super::{Flow, HandlerResult, Session, get_common_slot, route_read};
+use super::{Flow, HandlerResult, Session, Wait, get_common_slot, route_read};
 use crate::connection::{
-    Cost, KeyUse, LoadDecision, LoadingRead, OperationResult, ReleaseCondition, Request,
-    RequestBatch,
+    Cost, KeyUse, LARGE_REPLY_BYTES, LoadDecision, LoadingRead, OperationResult, ReleaseCondition,
+    Request, RequestBatch,
 };
 use crate::failure::Failure;
 use crate::monitoring::CommandLabel;
 use crate::worker::Worker;
 
-/// While the client buffers are exhausted, a read of more than this waits or is refused.
-pub(super) const LARGE_READ_BYTES: usize = 64 * 1024;
 /// The largest row fits into a reply under any `client_buffer_limit`.
 const MIN_REPLY_LIMIT_BYTES: usize = 32 << 20;
 
@@ -70,7 +68,7 @@ impl Session {
         cache_guard: &Guard,
     ) -> HandlerResult {
         if self.reply_gate.is_waiting() {
-            return Ok(Flow::Blocked);
+            return Ok(Flow::Blocked(Wait::Memory));
         }
         let slot = get_common_slot(request)?;
         let held = match route_read(&mut self.router, &mut self.replies, request, slot) {
@@ -86,9 +84,10 @@ impl Session {
             if let Some(record) = namespace.read_cached(cache_guard, key, now_ms) {
                 let mut writer = self.replies.get_writer(self.protocol);
                 execute_read(request.command, request.arguments, &[record], now_ms, &mut writer);
-                if self.reply_gate.is_closed() && self.replies.discard_large_reply(LARGE_READ_BYTES)
+                if let Some(reply_bytes) =
+                    self.replies.discard_large_reply(self.reply_gate.get_max_reply_bytes())
                 {
-                    return Ok(self.delay_large_read(request, slot));
+                    return Ok(self.delay_large_read(request, reply_bytes));
                 }
                 self.replies.push_read(CommandLabel::new(request, Some(slot)), &held.guard);
                 return Ok(Flow::Started);
@@ -111,7 +110,7 @@ impl Session {
             // The write queue orders it after this connection's earlier write.
             Some(KeyUse::Written) => return self.start_write(request),
             // Queueing it too would keep the reads of a hot key in the write queue for good.
-            Some(KeyUse::Read) => return Ok(Flow::Blocked),
+            Some(KeyUse::Read) => return Ok(Flow::Blocked(Wait::Replies)),
             _ => {}
         }
         let deadlines = self.get_read_deadlines(request.batch);
@@ -162,9 +161,10 @@ impl Session {
                 .map(|records| execute_read(command, arguments, &records, now_ms, &mut writer))
                 .is_some();
             if is_rendered {
-                if self.reply_gate.is_closed() && self.replies.discard_large_reply(LARGE_READ_BYTES)
+                if let Some(reply_bytes) =
+                    self.replies.discard_large_reply(self.reply_gate.get_max_reply_bytes())
                 {
-                    return Ok(self.delay_large_read(request, slot));
+                    return Ok(self.delay_large_read(request, reply_bytes));
                 }
                 self.replies.push_read(CommandLabel::new(request, Some(slot)), &held.guard);
                 return Ok(Flow::Started);
@@ -175,16 +175,17 @@ impl Session {
             Read::Ready(snapshot) => {
                 let mut writer = self.replies.get_writer(self.protocol);
                 render_records(command, arguments, &snapshot.records, snapshot.now_ms, &mut writer);
-                if self.reply_gate.is_closed() && self.replies.discard_large_reply(LARGE_READ_BYTES)
+                if let Some(reply_bytes) =
+                    self.replies.discard_large_reply(self.reply_gate.get_max_reply_bytes())
                 {
-                    return Ok(self.delay_large_read(request, slot));
+                    return Ok(self.delay_large_read(request, reply_bytes));
                 }
                 self.replies.push_read(CommandLabel::new(request, Some(slot)), &held.guard);
                 return Ok(Flow::Started);
             }
             Read::Pending(_) if !has_own_timeout => {
                 match self.load_gate.decide_load(&self.worker.server) {
-                    None => return Ok(Flow::Blocked),
+                    None => return Ok(Flow::Blocked(Wait::Disk)),
                     Some(LoadDecision::Admitted) => read,
                     Some(LoadDecision::Refused) => {
                         self.replies.push_failure(
@@ -205,18 +206,28 @@ impl Session {
         Ok(Flow::Started)
     }
 
-    /// Blocks a read until the client buffers have room for its reply, and refuses it after the read timeout.
     #[cold]
-    fn delay_large_read(&mut self, request: &Request<'_>, slot: u16) -> Flow {
+    fn delay_large_read(&mut self, request: &Request<'_>, reply_bytes: usize) -> Flow {
+        match self.reply_gate.credit_bytes {
+            Some(credit_bytes) if reply_bytes > credit_bytes => {
+                Flow::Blocked(Wait::Credit { reply_bytes: reply_bytes as u32 })
+            }
+            // On a link, a wait would delay the later commands.
+            Some(_) => Flow::Blocked(Wait::Memory),
+            None => self.wait_for_memory(request, 0),
+        }
+    }
+
+    /// Blocks a command until `needed_bytes` of the client buffers are free, and refuses it after the read timeout.
+    #[cold]
+    pub(super) fn wait_for_memory(&mut self, request: &Request<'_>, needed_bytes: usize) -> Flow {
         let server = &self.worker.server;
         let max_timeout = server.config.read_timeout.get();
         let timeout = self.router.read_timeout.map_or(max_timeout, |own| own.min(max_timeout));
-        // On a link, a wait would delay the other replies of the message.
-        if !self.is_link() && self.reply_gate.try_start_wait(&server.client_memory, timeout) {
-            return Flow::Blocked;
+        if self.reply_gate.try_start_wait(&server.client_memory, needed_bytes, timeout) {
+            return Flow::Blocked(Wait::Memory);
         }
-        self.replies
-            .push_failure(CommandLabel::new(request, Some(slot)), Failure::ClientBuffersFull);
+        self.replies.push_failure(CommandLabel::new(request, None), Failure::ClientBuffersFull);
         Flow::Started
     }
 
@@ -293,7 +304,8 @@ pub(crate) async fn finish_read(
         ))
         .await?;
     }
-    if count_value_bytes(&snapshot) > LARGE_READ_BYTES && worker.server.is_client_memory_exhausted()
+    if count_value_bytes(&snapshot) > LARGE_REPLY_BYTES
+        && worker.server.is_client_memory_exhausted()
     {
         return Err(Failure::ClientBuffersFull);
     }

@@ -16,7 +16,7 @@ use tierkv_lua::{ScriptDigest, check_script, parse_digest};
 use tierkv_runtime::instrument::record_probe;
 
 use super::write::ScriptRunner;
-use super::{Flow, HandlerResult, Refusal, Session, get_keyword, refuse_subcommand};
+use super::{Flow, HandlerResult, Refusal, Session, Wait, get_keyword, refuse_subcommand};
 use crate::connection::Request;
 use crate::failure::Failure;
 use crate::scripts::{LoadError, StoredScript};
@@ -123,7 +123,7 @@ impl Session {
         };
         if let id @ (CommandId::EvalSha | CommandId::EvalShaRo) = call.command.id {
             let Some(text) = self.find_script_text(call.arguments.get(1))? else {
-                return Ok(Some(Flow::Blocked));
+                return Ok(Some(Flow::Blocked(Wait::Session)));
             };
             let name: &[u8] = if id == CommandId::EvalSha { b"EVAL" } else { b"EVAL_RO" };
             let (count, size_bytes) = (request.arguments.len(), request.arguments.get_size_bytes());

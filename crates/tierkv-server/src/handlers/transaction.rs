@@ -8,7 +8,7 @@ use tierkv_engine::{Namespace, Watch};
 
 use super::client::STATELESS_COMMANDS;
 use super::write::{Script, check_key_count};
-use super::{Flow, HandlerResult, Refusal, Session, get_common_slot, route_request};
+use super::{Flow, HandlerResult, Refusal, Session, Wait, get_common_slot, route_request};
 use crate::connection::{Cost, KeyUse, OperationResult, ReleaseCondition, Request, Routing};
 use crate::failure::Failure;
 use crate::monitoring::CommandLabel;
@@ -127,14 +127,11 @@ impl Session {
     }
 
     fn execute_transaction(&mut self, request: &Request<'_>) -> HandlerResult {
-        if self.is_write_window_full(request) {
-            return Ok(Flow::Blocked);
-        }
         let proxy_watch = self.proxy.as_mut().and_then(|proxy| proxy.watch.take());
         let watched_slot = self.watched_keys.watches.first().map(Watch::get_slot);
         let is_watch_lost =
             match watched_slot.map(|slot| self.router.route_command(request.batch, slot)) {
-                Some(Routing::Blocked) => return Ok(Flow::Blocked),
+                Some(Routing::Blocked) => return Ok(Flow::Blocked(Wait::Route)),
                 routing => matches!(routing, Some(Routing::Refused(Failure::Redirect(_)))),
             };
         let mut transaction = self.transaction.take().expect("a transaction is open");
@@ -157,6 +154,7 @@ impl Session {
         } else if self.proxy.is_some()
             && let Some(flow) = self.forward_transaction(request, &mut transaction, proxy_watch)?
         {
+            self.transaction = Some(transaction).filter(|_| matches!(flow, Flow::Blocked(_)));
             return Ok(flow);
         } else if transaction.is_cross_slot {
             return Err(Refusal::CrossSlot);
@@ -168,17 +166,25 @@ impl Session {
                 transaction.script.run_without_keys(&server, &mut self.get_writer());
             }
             Some(slot) => {
-                let flow = match self.can_use_published_state(&transaction.script) {
-                    true => self.start_read_transaction(request, slot, &mut transaction.script),
-                    false => self.submit_script(request, slot, &mut transaction.script),
-                };
-                if matches!(flow, Flow::Blocked) {
-                    self.transaction = Some(transaction);
-                }
+                let flow = self.start_local_transaction(request, slot, &mut transaction.script);
+                self.transaction = Some(transaction).filter(|_| matches!(flow, Flow::Blocked(_)));
                 return Ok(flow);
             }
         }
         Ok(self.finish_immediate(request))
+    }
+
+    /// Takes `script` unless the request is blocked.
+    pub(super) fn start_local_transaction(
+        &mut self,
+        request: &Request<'_>,
+        slot: u16,
+        script: &mut Script,
+    ) -> Flow {
+        match self.can_use_published_state(script) {
+            true => self.start_read_transaction(request, slot, script),
+            false => self.submit_script(request, slot, script),
+        }
     }
 
     /// Answers the `EXEC` of `transaction`, whose watches are lost.
@@ -214,7 +220,7 @@ impl Session {
         let keys: Vec<_> = request.hash_keys(server.key_hasher).collect();
         // The engine counts a queued write as a change, which this connection's own must not be.
         if keys.iter().any(|key| self.replies.writes.get_key_use(key.position) != KeyUse::None) {
-            return Ok(Flow::Blocked);
+            return Ok(Flow::Blocked(Wait::Replies));
         }
         let watched_keys = &mut self.watched_keys;
         let key_bytes: usize = keys.iter().map(|key| key.bytes.len() + WATCH_OVERHEAD_BYTES).sum();

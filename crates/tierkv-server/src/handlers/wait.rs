@@ -3,7 +3,7 @@
 
 use tierkv_commands::{CommandId, parse_integer};
 
-use super::{Flow, HandlerResult, Refusal, Session};
+use super::{Flow, HandlerResult, Refusal, Session, Wait};
 use crate::connection::Request;
 
 fn parse_nonnegative(argument: &[u8]) -> HandlerResult<i64> {
@@ -18,7 +18,7 @@ impl Session {
         let numbers = request.arguments.skip(1).iter().map(parse_nonnegative);
         let numbers = numbers.collect::<HandlerResult<Vec<_>>>()?;
         if !self.replies.is_empty() {
-            return Ok(Flow::Blocked);
+            return Ok(Flow::Blocked(Wait::Replies));
         }
         // An immediate repetition covers the same commands, so that it cannot turn 0 into success.
         let sequence = self.replies.get_next_sequence();

@@ -173,7 +173,7 @@ async fn establish_link(worker: Arc<Worker>, mut stream: PeerStream) -> io::Resu
     server.links.inbound_fences.lock().insert(link_id, link.fence.clone());
     let end = LinkEnd::Inbound(InboundEnd {
         registration: Registration { server: server.clone(), link_id, link: link.clone() },
-        handler: super::shim::create_request_handler(worker, link.clone()),
+        handler: crate::connection::create_request_handler(worker, link.clone()),
         sender: hello.sender,
         incarnation: server.cluster.get_incarnation(),
         request_count: 0,

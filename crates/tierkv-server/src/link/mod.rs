@@ -14,7 +14,6 @@ mod message;
 mod outbound;
 mod outbound_end;
 mod probe;
-mod shim;
 mod table;
 
 use std::collections::BTreeMap;
@@ -29,11 +28,11 @@ pub(crate) use self::driver::{LinkBackend, LinkDriver, PlainBackend};
 pub(crate) use self::inbound::{InboundLink, InboundRequest, RequestHandler, accept_links};
 pub(crate) use self::mailbox::{LinkError, LinkEvent, Mailbox, ResponseSink};
 pub(crate) use self::message::{
-    ArrivalTimes, CommandResult, ForwardedCommand, Message, Outcome, Response,
+    ArrivalTimes, BatchHeader, ForwardedCommand, ForwardedWrite, ResponseHeader, decode_outcome,
+    encode_outcome,
 };
 pub(crate) use self::outbound::Link;
 pub(crate) use self::probe::probe_peer;
-pub(crate) use self::shim::MessageLink;
 pub(crate) use self::table::LinkTable;
 
 /// The format of a link's frames and of their bodies.

@@ -18,7 +18,6 @@ pub(crate) struct LinkTable {
     /// By the client address with which routes name a node.
     links: BTreeMap<Arc<str>, Arc<Link>>,
     driver_queue: Arc<DriverQueue>,
-    pub(super) shim: super::shim::ShimState,
 }
 
 impl LinkTable {

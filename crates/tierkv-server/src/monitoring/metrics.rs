@@ -226,6 +226,7 @@ pub(crate) struct LatencyRecorder<'a> {
     client: ClientLabel<'a>,
     metrics: MutexGuard<'a, WorkerMetrics>,
     now: Instant,
+    batch_start_time: Option<Instant>,
     duration_us: u64,
     bucket_index: usize,
     is_slow: bool,
@@ -244,6 +245,7 @@ impl<'a> LatencyRecorder<'a> {
             client,
             metrics,
             now,
+            batch_start_time: None,
             duration_us,
             bucket_index,
             is_slow,
@@ -255,6 +257,9 @@ impl<'a> LatencyRecorder<'a> {
     /// Sets the arrival time of the following commands.
     #[inline]
     pub fn select_batch(&mut self, start_time: Instant) {
+        if self.batch_start_time.replace(start_time) == Some(start_time) {
+            return;
+        }
         let duration = self.now.duration_since(start_time);
         self.duration_us = duration.as_micros() as u64;
         self.bucket_index = BUCKET_BOUNDS_US.partition_point(|bound| *bound < self.duration_us);
@@ -305,6 +310,8 @@ impl<'a> LatencyRecorder<'a> {
     }
 
     pub fn record_failure(&mut self, failure: &Failure) {
-        self.metrics.failure_counts[failure.get_code_index()] += 1;
+        // The owner has counted a forwarded one.
+        self.metrics.failure_counts[failure.get_code_index()] +=
+            u64::from(!matches!(failure, Failure::Forwarded(_)));
     }
 }

@@ -93,14 +93,16 @@ async fn refused_writes_of_the_last_written_key_obey_the_limit_on_unread_replies
 
 #[tokio::test(start_paused = true)]
 async fn unread_replies_do_not_separate_a_write_from_an_expiry_with_a_request_id() {
-    let [node] = Deployment::default().start_nodes().await;
-    let mut client = node.connect_to_port(Port::Proxy);
-    client.call(&format!("SETRANGE large {} x", 9 << 20)).await;
-    client.send(&["GETSET large small", "ONCE 0 first SET 0 1"]).await;
+    let [entry, owner] = Deployment::default().start_nodes().await;
+    let (key, mut client) = (owner.find_owned_key(), entry.connect_to_port(Port::Proxy));
+    client.call(&format!("SETRANGE {key}large {} x", 9 << 20)).await;
+    client
+        .send(&[format!("GETSET {key}large small"), format!("ONCE {key} first SET {key} 1")])
+        .await;
     sleep(Duration::from_millis(500)).await;
-    client.send(&["ONCE 0 second EXPIRE 0 900"]).await;
+    client.send(&[format!("ONCE {key} second EXPIRE {key} 900")]).await;
     sleep(Duration::from_secs(1)).await;
-    let ttl = node.connect().call("TTL 0").await;
+    let ttl = owner.connect().call(&format!("TTL {key}")).await;
     assert!(ttl.starts_with(":8"), "{ttl}");
 }
 
@@ -161,11 +163,10 @@ async fn outage_does_not_separate_an_mset_from_the_expiry_of_each_key() {
     client.send(&["MSET {0}first 1 0 1"]).await;
     sleep(Duration::from_millis(2)).await;
     let commands =
-        ["SET {0}refused 1", "EXPIRE {0}first 900", "EXPIRE 0 900", "EXPIRE {0}refused 900"];
+        ["SET {0}second 1", "EXPIRE {0}first 900", "EXPIRE 0 900", "EXPIRE {0}second 900"];
     client.send(&commands).await;
     let replies = client.receive_replies(5).await;
-    let refusals = Vec::from_iter(replies.iter().map(|reply| reply.starts_with("-UNAVAILABLE")));
-    assert_eq!(refusals, [false, true, false, false, true], "{replies:?}");
+    assert!(replies.iter().all(|reply| reply.starts_with("-INDETERMINATE")), "{replies:?}");
     let ttls = read_final_ttls(&node, 1).await;
     assert!(ttls[0].starts_with(":8"), "{ttls:?}");
 }

@@ -247,7 +247,7 @@ async fn read_timeout_bounds_the_wait_for_a_stalled_link() {
     client
         .check_pipeline(&[(&reads[0], "$null"), (&reads[1], "-UNAVAILABLE"), (&reads[2], "$null")])
         .await;
-    assert!(start_time.elapsed() <= Duration::from_millis(30));
+    assert!(start_time.elapsed() <= Duration::from_millis(30), "{:?}", start_time.elapsed());
 }
 
 #[tokio::test(start_paused = true)]
@@ -297,7 +297,7 @@ async fn unreachable_owner_fails_each_command_after_two_seconds() {
 
 #[tokio::test(start_paused = true)]
 async fn cached_read_passes_writes_that_exhaust_the_client_buffers_in_an_outage() {
-    const LIMIT_BYTES: usize = 1 << 20;
+    const LIMIT_BYTES: usize = 256 << 10;
     let config = ServerConfig { client_buffer_bytes: LIMIT_BYTES, ..ServerConfig::default() };
     let (nodes, mut reader) = start_cluster(config).await;
     let key = nodes[1].find_owned_key();

@@ -129,9 +129,11 @@ async fn expiry_in_an_outage_does_not_wait_for_the_timeout_of_a_later_write() {
     client.send(&[format!("EXPIRE {key} 900")]).await;
     sleep(Duration::from_millis(2700)).await;
     client.send(&[format!("HSET {key} b 2")]).await;
-    let replies = client.receive_replies(3).await;
-    assert!(replies.iter().all(|reply| reply.starts_with("-INDETERMINATE")), "{replies:?}");
-    assert!(start_time.elapsed() < Duration::from_millis(4600), "{:?}", start_time.elapsed());
+    for send_time_ms in [0, 0, 2700] {
+        let reply = client.receive().await;
+        assert!(reply.starts_with("-INDETERMINATE"), "{reply}");
+        assert!(start_time.elapsed() < Duration::from_millis(send_time_ms + 3100));
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -165,7 +167,7 @@ async fn read_in_flight_behind_a_large_reply_waits_for_a_new_link() {
     other.backend.set_client_faults([slow_tables.with_key("/table/")]);
     deployment.network.block_streams(entry.peer_address, owner.peer_address);
     client.send(&[format!("GET {large_key}"), format!("GET {key}")]).await;
-    sleep(Duration::from_millis(1900)).await;
+    sleep(Duration::from_millis(1700)).await;
     deployment.network.heal();
     let replies = client.receive_replies(2).await;
     assert!(replies[0].len() > 100_000, "{}", replies[0]);
@@ -224,7 +226,7 @@ async fn expiry_behind_a_long_pipeline_fails_none_of_its_reads() {
     // `row` stays in its memtable, so each read of it fills a response and defers the later commands.
     client.call("SETRANGE row 1100000 x").await;
     let mut commands = vec!["SETRANGE row 0 x"];
-    commands.extend(["GET {row}cold", "GET row"].repeat(20));
+    commands.extend(["GET {row}cold", "GET row"].repeat(140));
     commands.push("EXPIRE row 900");
     let start_time = Instant::now();
     let replies = client.run_pipeline(&commands).await;
@@ -252,10 +254,8 @@ async fn client_read_timeout_does_not_count_the_wait_for_the_client() {
     assert_eq!(replies.iter().find(|reply| reply.starts_with('-')), None);
 }
 
-/// Known issue: journal/bugs/late-read-error-beside-large-replies.md
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the read took over 2 s")]
-async fn known_bug_read_of_a_silent_owner_beside_a_large_reply_fails_within_two_seconds() {
+async fn read_of_a_silent_owner_beside_a_large_reply_fails_within_two_seconds() {
     let deployment = create_cold_deployment();
     let [entry, owner, other] = start_distant_nodes(&deployment, 1).await;
     let (key, large_key) = (owner.find_owned_key(), other.find_owned_key());
@@ -294,9 +294,9 @@ async fn pipeline_with_large_replies_waits_once_for_a_missing_owner() {
     assert!(start_time.elapsed() < Duration::from_secs(3), "{:?}", start_time.elapsed());
 }
 
-/// In an outage, one slot gets a write, a write that is refused, a cached read and `later_writes`
+/// In an outage, one slot gets two writes, a cached read and `later_writes`
 /// `delay_ms` after it, and a last write.
-async fn check_cached_read_behind_refused_write(later_writes: &[&str], delay_ms: u64) {
+async fn check_cached_read_behind_second_write(later_writes: &[&str], delay_ms: u64) {
     let deployment = Deployment::default();
     let [node] = deployment.start_nodes().await;
     let mut client = node.connect_to_port(Port::Proxy);
@@ -305,13 +305,13 @@ async fn check_cached_read_behind_refused_write(later_writes: &[&str], delay_ms:
     let start_time = Instant::now();
     client.send(&["SET {cached}first 1"]).await;
     sleep(Duration::from_millis(100)).await;
-    client.send(&["SET {cached}refused 1", "GET cached"]).await;
+    client.send(&["SET {cached}second 1", "GET cached"]).await;
     sleep(Duration::from_millis(delay_ms)).await;
     client.send(later_writes).await;
     sleep(Duration::from_millis(2800 - delay_ms)).await;
     client.send(&["SET {cached}last 1"]).await;
     let replies = client.receive_replies(3).await;
-    assert!(replies[1].starts_with("-UNAVAILABLE") && replies[2] == "$1", "{replies:?}");
+    assert!(replies[1].starts_with("-INDETERMINATE") && replies[2] == "$1", "{replies:?}");
     assert!(
         start_time.elapsed() < Duration::from_secs(5),
         "the read took {:?}",
@@ -321,15 +321,15 @@ async fn check_cached_read_behind_refused_write(later_writes: &[&str], delay_ms:
 }
 
 #[tokio::test(start_paused = true)]
-async fn cached_read_behind_a_refused_write_does_not_wait_for_a_later_write() {
-    check_cached_read_behind_refused_write(&[], 0).await;
+async fn cached_read_behind_a_second_write_does_not_wait_for_a_later_write() {
+    check_cached_read_behind_second_write(&[], 0).await;
     for delay_ms in [500, 1700] {
-        check_cached_read_behind_refused_write(&["SET {cached}old 1"], delay_ms).await;
+        check_cached_read_behind_second_write(&["SET {cached}old 1"], delay_ms).await;
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn old_write_behind_a_refused_write_does_not_wait_for_a_cold_read() {
+async fn old_write_behind_a_second_write_does_not_wait_for_a_cold_read() {
     let deployment = create_cold_deployment();
     let [node] = deployment.start_nodes().await;
     let mut client = node.connect_to_port(Port::Proxy);
@@ -338,7 +338,7 @@ async fn old_write_behind_a_refused_write_does_not_wait_for_a_cold_read() {
     deployment.backend.set_faults([FaultRule::new(Fault::Timeout)]);
     client.send(&["SET {cold}first 1"]).await;
     sleep(Duration::from_millis(100)).await;
-    client.send(&["SET {cold}refused 1", "GET cold"]).await;
+    client.send(&["SET {cold}second 1", "GET cold"]).await;
     sleep(Duration::from_millis(500)).await;
     client.send(&["SET {cold}old 1"]).await;
     let replies = client.receive_replies(4).await;
@@ -347,7 +347,7 @@ async fn old_write_behind_a_refused_write_does_not_wait_for_a_cold_read() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn short_load_between_a_refused_write_and_an_old_one_succeeds() {
+async fn short_load_between_a_second_write_and_an_old_one_succeeds() {
     let deployment = create_cold_deployment();
     let [node] = deployment.start_nodes().await;
     let mut client = node.connect_to_port(Port::Proxy);
@@ -359,7 +359,7 @@ async fn short_load_between_a_refused_write_and_an_old_one_succeeds() {
     ]);
     client.send(&["SET {cold}first 1"]).await;
     sleep(Duration::from_millis(100)).await;
-    client.send(&["SET {cold}refused 1", "GET cold"]).await;
+    client.send(&["SET {cold}second 1", "GET cold"]).await;
     sleep(Duration::from_millis(350)).await;
     client.send(&["SET {cold}old 1"]).await;
     let replies = client.receive_replies(4).await;

@@ -65,9 +65,11 @@ async fn reads_that_wait_for_a_queued_renewal_share_one_read_timeout() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn unread_replies_do_not_delay_a_write_with_a_small_reply() {
-    let (_node, mut client) = start_node_with_rows(ServerConfig::default(), 1).await;
-    client.send(&[&["GET 0"; 20][..], &["DEL 0"]].concat()).await;
+async fn unread_replies_do_not_delay_a_forwarded_write_with_a_small_reply() {
+    let [entry, owner] = Deployment::default().start_nodes().await;
+    let (key, mut client) = (owner.find_owned_key(), entry.connect_to_port(Port::Proxy));
+    client.call(&format!("SETRANGE {key} {ROW_BYTES} x")).await;
+    client.send(&[vec![format!("GET {key}"); 20], vec![format!("DEL {key}")]].concat()).await;
     sleep(Duration::from_secs(4)).await;
     assert_eq!(client.receive_replies(21).await[20], ":1");
 }
@@ -151,12 +153,12 @@ async fn write_behind_another_of_its_slot_in_an_outage_leaves_the_connection_ope
     }
     let replies = client.receive_replies(3).await;
     let codes = Vec::from_iter(replies.iter().filter_map(|reply| reply.split(' ').next()));
-    assert_eq!(codes, ["-INDETERMINATE", "-UNAVAILABLE", "-UNAVAILABLE"]);
+    assert_eq!(codes, ["-INDETERMINATE"; 3]);
     sleep(Duration::from_secs(2)).await;
     client.check_pipeline(&[("GET cached", "$1"), ("SET other 1", "-INDETERMINATE")]).await;
     node.backend.set_client_faults([]);
     sleep(Duration::from_secs(30)).await;
-    client.check_pipeline(&[("GET {tag}first", "$1"), ("EXISTS {tag}second", ":0")]).await;
+    client.check_pipeline(&[("GET {tag}first", "$1"), ("PERSIST {tag}second", ":1")]).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -258,23 +260,31 @@ async fn read_only_transactions_of_many_connections_stay_within_the_client_buffe
     }
 }
 
-/// Known issue: journal/bugs/forwarded-loads-exceed-memory-limit.md
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the replies exceeded the client buffers")]
-async fn known_bug_forwarded_loads_of_many_connections_stay_within_the_client_buffers() {
+async fn forwarded_loads_of_many_connections_stay_within_the_client_buffers() {
     let mut deployment = crate::pipelines::create_cold_deployment();
     deployment.server_config.client_buffer_bytes = 16 << 20;
-    let [node] = deployment.start_nodes().await;
-    node.connect().call("SETRANGE cold 60000 x").await;
+    let nodes: [Node; 2] = deployment.start_nodes().await;
+    let key = nodes[0].find_owned_key();
+    nodes[0].connect().call(&format!("SETRANGE {key} 60000 x")).await;
     sleep(Duration::from_secs(5)).await;
-    let mut clients = Vec::from_iter((0..8).map(|_| node.connect_to_port(Port::Proxy)));
-    for client in &mut clients {
-        client.send(&["GET cold"; 400]).await;
-    }
-    for _ in 0..500 {
-        sleep(Duration::from_millis(1)).await;
-        let buffer_bytes = node.server.get_statistics().client_buffer_bytes;
-        assert!(buffer_bytes < 24 << 20, "the replies exceeded the client buffers: {buffer_bytes}");
+    for entry in &nodes {
+        let mut clients = Vec::from_iter((0..8).map(|_| entry.connect_to_port(Port::Proxy)));
+        for client in &mut clients {
+            client.send(&vec![format!("GET {key}"); 400]).await;
+        }
+        for node in nodes.iter().cycle().take(500) {
+            sleep(Duration::from_millis(1)).await;
+            let buffer_bytes = node.server.get_statistics().client_buffer_bytes;
+            assert!(
+                buffer_bytes < 24 << 20,
+                "the replies exceeded the client buffers: {buffer_bytes}"
+            );
+        }
+        let replies =
+            futures::future::join_all(clients.iter_mut().map(|client| client.receive_replies(400)))
+                .await;
+        assert_eq!(replies.iter().flatten().find(|reply| reply.starts_with('-')), None);
     }
 }
 
@@ -305,20 +315,16 @@ async fn writes_behind_postponed_reads_get_their_whole_wait_for_an_owner() {
     tokio::join!(check_read_write_pipelines(&deployment, &entry, 16), drain);
 }
 
-/// Known issue: journal/bugs/read-window-fails-writes.md
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "-UNAVAILABLE")]
-async fn known_bug_writes_behind_postponed_reads_succeed_on_many_connections() {
+async fn writes_behind_postponed_reads_succeed_on_many_connections() {
     let mut deployment = Deployment::default();
     deployment.server_config.client_buffer_bytes = 32 << 20;
     let [node] = deployment.start_nodes().await;
     check_read_write_pipelines(&deployment, &node, 100).await;
 }
 
-/// Known issue: journal/bugs/read-window-separates-expiry.md
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "-UNAVAILABLE")]
-async fn known_bug_read_window_does_not_separate_writes_from_their_expiries() {
+async fn read_window_does_not_separate_writes_from_their_expiries() {
     const ROW_COUNT: usize = 80;
     let mut deployment = Deployment::default();
     deployment.server_config.client_buffer_bytes = 32 << 20;

@@ -10,6 +10,7 @@ mod direct_reads;
 mod erase_blocks;
 mod erasure;
 mod following_logs;
+mod forwarding_order;
 mod heap;
 mod identity;
 mod ingest;

@@ -1,4 +1,4 @@
-//! Directed scenarios for the non-cluster endpoint (F1-F5). The random seeds use both ports.
+//! Directed scenarios for the non-cluster endpoint (F1-F8). The random seeds use both ports.
 
 use std::sync::Arc;
 
@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 use crate::stage::{SECOND, Stage, check_rule, check_scenario, create_parameters};
 
 /// Returns a connection to the first node that is no owner, whose link to the owner is open.
-async fn connect_to_entry_node(stage: &Stage) -> Connection {
+pub async fn connect_to_entry_node(stage: &Stage) -> Connection {
     let stream = stage.world.get_process(stage.others[0]).connect_to_port(Port::Proxy, 0);
     let mut connection = Connection::new(stream.unwrap());
     // Without a handshake, A8 would hold the next write, which hides a defect in the other rules.
@@ -25,7 +25,7 @@ async fn connect_to_entry_node(stage: &Stage) -> Connection {
     connection
 }
 
-async fn run_pipeline(connection: &mut Connection, commands: &[&str]) -> Vec<Option<Reply>> {
+pub async fn run_pipeline(connection: &mut Connection, commands: &[&str]) -> Vec<Option<Reply>> {
     let commands = Vec::from_iter(commands.iter().map(|command| command.to_string()));
     connection.send_commands(commands.iter()).await;
     let mut replies = Vec::new();
@@ -35,13 +35,13 @@ async fn run_pipeline(connection: &mut Connection, commands: &[&str]) -> Vec<Opt
     replies
 }
 
-fn block_streams(world: &World, source_index: usize, destination_index: usize) {
+pub fn block_streams(world: &World, source_index: usize, destination_index: usize) {
     world
         .network
         .block_streams(get_peer_address(source_index), get_peer_address(destination_index));
 }
 
-fn heal_after(world: &Arc<World>, delay: std::time::Duration) -> impl Sized {
+pub fn heal_after(world: &Arc<World>, delay: std::time::Duration) -> impl Sized {
     let network = world.network.clone();
     world.spawn(async move {
         sleep(delay).await;
@@ -134,7 +134,7 @@ fn abandoned_write_in_a_stalled_link_does_not_undo_a_delete() {
     check_rule("forwarded_write_loses_arrival", create_parameters(3), run);
 }
 
-fn create_parameters_with_latency() -> Parameters {
+pub fn create_parameters_with_latency() -> Parameters {
     Parameters { network_latency: SECOND * 3 / 1000, ..create_parameters(3) }
 }
 
@@ -201,7 +201,7 @@ fn pipeline_keeps_its_order_through_a_failover() {
         expect_reply(&mut stage, "EXISTS key", Reply::Integer(0)).await;
         assert_eq!(replies[1], Some(Reply::Integer(1)));
     }
-    check_rule("repeat_behind_later_commands", create_parameters(3), run);
+    check_scenario(create_parameters(3), run);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tierkv_simulation::failure::Check::{self, *};
-use tierkv_simulation::request_path::{CommandKind, Limits, Workload, run_workload};
+use tierkv_simulation::request_path::{CommandKind, Workload, run_workload};
 
 use crate::stage::expect_success;
 
@@ -11,18 +11,11 @@ const SEED_COUNT: u64 = 240;
 /// Any change to a node changes what a seed does, so a search for a rare event can need this many.
 const MAX_SEED_COUNT: u64 = 1000;
 
-/// What the dispatcher meets despite the known bugs below. Once they pass, use `Limits::DOCUMENTED`.
-const CURRENT_LIMITS: Limits = Limits { connection_excess_bytes: 1 << 20, ..Limits::DOCUMENTED };
-
 const REQUIRED_PROBES: &str = "
     pipeline.long_pipeline_answered pipeline.reader_paused pipeline.scan_page_repeated
     pipeline.scan_spans_move pipeline.write_indeterminate pipeline.write_refused
     server.forwarded_read_postponed server.forwarded_write_expired server.multi_slot_command
     server.read_follows_waiting_read server.request_refused_for_memory server.write_expired";
-
-fn draw_workload(seed: u64) -> Workload {
-    Workload { limits: CURRENT_LIMITS, ..Workload::draw(seed) }
-}
 
 #[test]
 fn seeds_pass_and_reach_the_rare_paths() {
@@ -31,7 +24,7 @@ fn seeds_pass_and_reach_the_rare_paths() {
         if seed >= SEED_COUNT && missing_probes.is_empty() {
             break;
         }
-        let report = run_workload(seed, draw_workload(seed), None);
+        let report = run_workload(seed, Workload::draw(seed), None);
         expect_success(seed, &report);
         missing_probes.retain(|name| !report.probe_counts.contains_key(*name));
     }
@@ -41,15 +34,17 @@ fn seeds_pass_and_reach_the_rare_paths() {
 #[test]
 fn seed_replays_identically() {
     for seed in 0..8 {
-        let run = || run_workload(seed, draw_workload(seed), None);
+        let run = || run_workload(seed, Workload::draw(seed), None);
         assert_eq!(run(), run(), "seed {seed}");
     }
 }
 
 #[test]
 fn seeds_detect_each_planted_bug() {
-    const BUGS: [(&str, Check); 9] = [
+    const BUGS: [(&str, Check); 11] = [
         ("direct_port_routes_writes", Reply),
+        ("late_read_deadline", Deadline),
+        ("local_command_overtakes", History),
         ("read_overtakes_waiting_read", History),
         ("repeat_behind_later_commands", History),
         ("repeat_lost_write", History),
@@ -61,7 +56,7 @@ fn seeds_detect_each_planted_bug() {
     ];
     for (bug, check) in BUGS {
         let is_detected = |seed: &u64| {
-            run_workload(*seed, draw_workload(*seed), Some(bug)).failure.is_some_and(|found| {
+            run_workload(*seed, Workload::draw(*seed), Some(bug)).failure.is_some_and(|found| {
                 // That bug also refuses writes, which does not exercise the check of D1.
                 found.check == check
                     && (bug != "shard_port_redirects" || found.message.contains("MOVED"))
@@ -70,14 +65,12 @@ fn seeds_detect_each_planted_bug() {
         let seed =
             (0..MAX_SEED_COUNT).find(is_detected).unwrap_or_else(|| panic!("{bug} survives"));
         println!("{bug}: seed {seed}");
-        expect_success(seed, &run_workload(seed, draw_workload(seed), None));
+        expect_success(seed, &run_workload(seed, Workload::draw(seed), None));
     }
 }
 
-/// Known issue: journal/bugs/forwarded-commands-exceed-client-buffers.md
 #[test]
-#[should_panic(expected = "Memory: client_buffer_bytes")]
-fn known_bug_pipelines_stay_within_small_client_buffers() {
+fn pipelines_stay_within_small_client_buffers() {
     for seed in [150].into_iter().chain(0..MAX_SEED_COUNT) {
         let workload = Workload::draw(seed);
         if workload.parameters.node.server.client_buffer_bytes <= 2 << 20 {
@@ -86,10 +79,8 @@ fn known_bug_pipelines_stay_within_small_client_buffers() {
     }
 }
 
-/// Known issue: journal/bugs/forwarded-commands-exceed-client-buffers.md
 #[test]
-#[should_panic(expected = "Memory: client_buffer_bytes")]
-fn known_bug_reads_of_many_slots_stay_within_the_client_buffers() {
+fn reads_of_many_slots_stay_within_the_client_buffers() {
     const SEED: u64 = 0;
     let mut workload = Workload {
         client_count: 20,

@@ -1,9 +1,14 @@
 //! Combines the replies of a command that was split by slot.
 
-use tierkv_commands::{Protocol, ReplyWriter, parse_integer};
+use std::ops::Range;
+
+use tierkv_commands::{CommandError, Protocol, ReplyWriter, parse_integer};
 
 use crate::connection::OperationResult;
+use crate::connection::reply_gate::LARGE_REPLY_BYTES;
 use crate::failure::Failure;
+use crate::handlers::read::get_max_reply_bytes;
+use crate::server::Server;
 
 /// How the replies of the parts form the client's reply.
 pub(crate) enum Merge {
@@ -20,13 +25,13 @@ pub(crate) enum Merge {
 }
 
 /// Returns the number in the first line of `reply`, and what follows that line.
-pub(crate) fn split_header(reply: &[u8]) -> (Option<i64>, &[u8]) {
+fn split_header(reply: &[u8]) -> (Option<i64>, &[u8]) {
     let length = reply.iter().position(|byte| *byte == b'\r').unwrap_or(reply.len());
     (reply.get(1..length).and_then(parse_integer), reply.get(length + 2..).unwrap_or_default())
 }
 
 /// Removes the first reply from `replies`, which a node has rendered.
-pub(crate) fn take_reply<'a>(replies: &mut &'a [u8]) -> &'a [u8] {
+fn take_reply<'a>(replies: &mut &'a [u8]) -> &'a [u8] {
     let (all_replies, mut remaining_count) = (*replies, 1);
     while let (1.., Some(marker)) = (remaining_count, replies.first()) {
         let (number, rest) = split_header(replies);
@@ -41,31 +46,91 @@ pub(crate) fn take_reply<'a>(replies: &mut &'a [u8]) -> &'a [u8] {
     &all_replies[..all_replies.len() - replies.len()]
 }
 
-impl Merge {
-    /// If a part of a write failed and another may have applied, the result is `INDETERMINATE`.
-    pub(super) fn merge_results(
-        &self,
-        mut results: Vec<OperationResult>,
-        is_write: bool,
-    ) -> OperationResult {
-        let is_error =
-            |result: &OperationResult| !result.as_ref().is_ok_and(|reply| !reply.starts_with(b"-"));
-        let may_apply = |result: &OperationResult| match result {
-            Ok(reply) => !reply.starts_with(b"-") || reply.starts_with(b"-INDETERMINATE"),
-            Err(failure) => matches!(failure, Failure::Indeterminate(_)),
-        };
-        if let Some(index) = results.iter().position(is_error) {
-            return match is_write && results.iter().any(may_apply) {
-                true => Err(Failure::PartialWrite),
-                false => results.swap_remove(index),
-            };
-        }
-        let replies: Vec<&[u8]> = results.iter().flatten().map(Vec::as_slice).collect();
-        let mut output = Vec::with_capacity(replies.iter().map(|reply| reply.len()).sum());
-        self.write_reply(&replies, &mut output);
-        Ok(output)
+/// The results of a command's parts so far.
+pub(super) struct SplitCommand {
+    merge: Merge,
+    /// For each part, the location of its reply in `replies`.
+    ranges: Vec<Range<u32>>,
+    replies: Vec<u8>,
+    unfinished_count: usize,
+    /// The first error. The later replies are dropped.
+    error: Option<OperationResult>,
+    may_apply: bool,
+}
+
+impl SplitCommand {
+    pub fn new(merge: Merge, part_count: usize) -> Self {
+        let (ranges, replies) = (vec![0..0; part_count], Vec::new());
+        Self { merge, ranges, replies, unfinished_count: part_count, error: None, may_apply: false }
     }
 
+    pub fn get_size_bytes(&self) -> usize {
+        self.replies.len() + self.ranges.len() * (size_of::<Range<u32>>() + size_of::<usize>())
+    }
+
+    /// Returns the command's result after its last part. If a part of a write failed and another may have
+    /// applied, that is `INDETERMINATE`.
+    pub fn add_result(
+        &mut self,
+        server: &Server,
+        index: u16,
+        result: Result<&[u8], Failure>,
+        is_write: bool,
+    ) -> Option<OperationResult> {
+        self.may_apply |= result
+            .as_ref()
+            .map_or_else(|failure| failure.may_apply(), |reply| !reply.starts_with(b"-"));
+        if self.error.is_none() {
+            self.error = match result {
+                Ok(reply) if !reply.starts_with(b"-") => {
+                    self.try_add_reply(server, index, reply).err()
+                }
+                result => Some(result.map(Vec::from)),
+            };
+            if self.error.is_some() {
+                self.replies = Vec::new();
+            }
+        }
+        self.unfinished_count -= 1;
+        (self.unfinished_count == 0).then(|| match self.error.take() {
+            Some(_) if is_write && self.may_apply => Err(Failure::PartialWrite),
+            Some(error) => error,
+            None => {
+                let get_reply =
+                    |range: &Range<u32>| &self.replies[range.start as usize..range.end as usize];
+                let mut output = Vec::with_capacity(self.replies.len());
+                self.merge
+                    .write_reply(&Vec::from_iter(self.ranges.iter().map(get_reply)), &mut output);
+                Ok(output)
+            }
+        })
+    }
+
+    /// Returns the command's result if `reply` does not fit.
+    fn try_add_reply(
+        &mut self,
+        server: &Server,
+        index: u16,
+        reply: &[u8],
+    ) -> Result<(), OperationResult> {
+        let (memory, reply_bytes) = (&server.client_memory, self.replies.len() + reply.len());
+        let max_bytes = get_max_reply_bytes(memory);
+        if reply_bytes > max_bytes {
+            return Err(Ok(
+                format!("-{}\r\n", CommandError::ReplyTooLarge(max_bytes as u32)).into()
+            ));
+        } else if reply_bytes > LARGE_REPLY_BYTES
+            && memory.get_used_bytes() >= memory.get_limit_bytes() + reply_bytes
+        {
+            return Err(Err(Failure::ClientBuffersFull));
+        }
+        self.ranges[usize::from(index)] = self.replies.len() as u32..reply_bytes as u32;
+        self.replies.extend_from_slice(reply);
+        Ok(())
+    }
+}
+
+impl Merge {
     fn write_reply(&self, replies: &[&[u8]], output: &mut Vec<u8>) {
         if let Some(error) = replies.iter().find(|reply| reply.starts_with(b"-")) {
             // Of the commands in a split transaction, only `MGET` can fail in one slot without writing.

@@ -7,6 +7,7 @@ use tokio::time::Instant;
 
 use crate::connection::confirmation_waits::FailedConfirmations;
 use crate::failure::Failure;
+use crate::pipeline::MIN_CREDIT_BYTES;
 
 pub(super) struct Batch {
     /// The sequence number after its last entry.
@@ -14,6 +15,10 @@ pub(super) struct Batch {
     pub start_time: Instant,
     /// Counts its confirmation and its reads that load a row, so that its replies leave in one send.
     unfinished_count: usize,
+    /// The same for its forwarded reads.
+    fetch_count: usize,
+    /// Bounds the replies of its loads, if an entry node can repeat them.
+    credit_bytes: Option<usize>,
     failed_confirmations: FailedConfirmations,
 }
 
@@ -34,6 +39,9 @@ pub(super) struct Batches {
     batches: VecDeque<Batch>,
     /// The reads of the open batch that load a row.
     load_count: usize,
+    fetch_count: usize,
+    /// The replies below this sequence number wait for no later forwarded read.
+    pub eager_end_sequence: u64,
     /// The open batch has a read for which its other replies do not wait.
     pub has_separate_read: bool,
 }
@@ -60,14 +68,17 @@ impl Batches {
         is_confirming: bool,
     ) -> bool {
         let unfinished_count = std::mem::take(&mut self.load_count) + usize::from(is_confirming);
-        let failed_confirmations = Vec::new();
+        let (fetch_count, failed_confirmations) =
+            (std::mem::take(&mut self.fetch_count), Vec::new());
         self.batches.push_back(Batch {
             end_sequence,
             start_time,
             unfinished_count,
+            fetch_count,
+            credit_bytes: None,
             failed_confirmations,
         });
-        std::mem::take(&mut self.has_separate_read) || unfinished_count > 0
+        std::mem::take(&mut self.has_separate_read) || unfinished_count + fetch_count > 0
     }
 
     #[inline]
@@ -82,6 +93,31 @@ impl Batches {
     }
 
     #[inline]
+    pub fn add_fetch(&mut self) {
+        self.fetch_count += 1;
+    }
+
+    #[inline]
+    pub fn finish_fetch(&mut self, sequence: u64) {
+        self.find_batch(sequence).fetch_count -= 1;
+    }
+
+    /// Sets the credit of the last closed batch.
+    #[inline]
+    pub fn set_credit(&mut self, byte_count: usize) {
+        self.batches.back_mut().expect("a batch is closed").credit_bytes = Some(byte_count);
+    }
+
+    /// Returns false if a reply of `byte_count` exceeds `max_bytes` or the credit, if the batch of `sequence` has one.
+    #[inline]
+    pub fn try_use_credit(&mut self, sequence: u64, byte_count: usize, max_bytes: usize) -> bool {
+        let Some(credit_bytes) = &mut self.find_batch(sequence).credit_bytes else { return true };
+        let is_covered = byte_count <= MIN_CREDIT_BYTES.max(max_bytes.min(*credit_bytes));
+        *credit_bytes = credit_bytes.saturating_sub(if is_covered { byte_count } else { 0 });
+        is_covered
+    }
+
+    #[inline]
     pub fn finish_confirmation(&mut self, sequence: u64, failures: FailedConfirmations) {
         let batch = self.find_batch(sequence);
         batch.unfinished_count -= 1;
@@ -91,7 +127,16 @@ impl Batches {
     /// Returns the oldest batch, if its confirmation and its loads have ended.
     #[inline]
     pub fn get_finished(&self) -> Option<&Batch> {
-        self.batches.front().filter(|batch| batch.unfinished_count == 0)
+        self.batches.front().filter(|batch| {
+            batch.unfinished_count == 0
+                && (batch.fetch_count == 0 || batch.end_sequence <= self.eager_end_sequence)
+        })
+    }
+
+    /// Returns the batch of `sequence`, if its confirmation and its loads have ended.
+    pub fn find_finished(&self, sequence: u64) -> Option<&Batch> {
+        let index = self.batches.partition_point(|batch| batch.end_sequence <= sequence);
+        self.batches.get(index).filter(|batch| batch.unfinished_count == 0)
     }
 
     #[inline]

@@ -1,45 +1,51 @@
 //! The replies of a connection's unanswered commands, in request order.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
-use tierkv_commands::{Protocol, ReplyWriter};
+use slab::Slab;
 
 use super::OperationResult;
 use crate::buffer_pool::BufferPool;
 use crate::connection::ReleaseCondition;
 use crate::connection::byte_queue::ByteQueue;
+use crate::connection::limits::REPLY_BYTES_PER_STEP;
 use crate::failure::Failure;
 use crate::monitoring::{CommandLabel, LatencyRecorder};
 
 enum Body {
-    /// The length of the reply in `staged`.
-    Staged(usize),
+    /// The reply is in `staged`.
+    Staged,
     /// A staged reply that waits for its commit.
-    Committing(usize),
-    /// A staged reply whose commit failed.
-    Replaced(u32, Box<Failure>),
+    Committing,
     Running,
     Finished(Box<OperationResult>),
+    /// The reply is a part of an element of `responses`.
+    Received {
+        key: u32,
+        range: Range<u32>,
+    },
 }
 
 pub(super) struct Entry {
     pub label: CommandLabel,
     pub condition: ReleaseCondition,
+    /// Its bytes in `staged`. They are discarded unless `body` refers to them.
+    staged_length: u32,
     body: Body,
 }
 
 impl Entry {
     #[inline]
     pub fn is_finished(&self) -> bool {
-        !matches!(self.body, Body::Running | Body::Committing(_))
+        !matches!(self.body, Body::Running | Body::Committing)
     }
 
     /// Returns the failure of its operation or commit.
     pub fn get_failure(&self) -> Option<&Failure> {
         match &self.body {
-            Body::Replaced(_, failure) => Some(failure),
             Body::Finished(result) => (**result).as_ref().err(),
-            Body::Staged(_) | Body::Committing(_) | Body::Running => None,
+            _ => None,
         }
     }
 }
@@ -52,7 +58,10 @@ pub(super) struct Entries {
     staged: ByteQueue,
     /// The bytes of `staged` that belong to entries; the rest is the reply being rendered.
     staged_entry_bytes: usize,
+    /// The size of the replies outside `staged`.
     finished_bytes: usize,
+    /// The responses of owners, each with the number of its unreleased replies.
+    responses: Slab<(Box<[u8]>, u32)>,
 }
 
 impl Entries {
@@ -111,14 +120,16 @@ impl Entries {
         &mut self.staged.buffer
     }
 
-    /// Frees the rendered reply that is not queued yet, if it exceeds `max_bytes`. Returns whether it did.
-    pub fn discard_large_reply(&mut self, max_bytes: usize) -> bool {
-        let length = self.staged.get_length() - self.staged_entry_bytes;
-        if length > max_bytes {
-            self.staged.buffer.truncate(self.staged.buffer.len() - length);
-            self.staged.buffer.shrink_to_fit();
-        }
-        length > max_bytes
+    /// Returns the size of the rendered reply that is not queued yet.
+    #[inline]
+    pub fn get_rendered_bytes(&self) -> usize {
+        self.staged.get_length() - self.staged_entry_bytes
+    }
+
+    /// Frees that reply.
+    pub fn discard_rendered(&mut self) {
+        self.staged.buffer.truncate(self.staged.buffer.len() - self.get_rendered_bytes());
+        self.staged.buffer.shrink_to_fit();
     }
 
     /// Removes the rendered reply that is not queued yet.
@@ -137,14 +148,14 @@ impl Entries {
     ) {
         let length = self.staged.get_length() - self.staged_entry_bytes;
         self.staged_entry_bytes += length;
-        let body = if is_committing { Body::Committing(length) } else { Body::Staged(length) };
-        self.entries.push_back(Entry { label, condition, body });
+        let body = if is_committing { Body::Committing } else { Body::Staged };
+        self.entries.push_back(Entry { label, condition, staged_length: length as u32, body });
     }
 
     /// Queues an entry that waits for [`Self::set_result`], and returns its sequence number.
     #[inline]
     pub fn push_running(&mut self, label: CommandLabel, condition: ReleaseCondition) -> u64 {
-        self.entries.push_back(Entry { label, condition, body: Body::Running });
+        self.entries.push_back(Entry { label, condition, staged_length: 0, body: Body::Running });
         self.first_sequence + self.entries.len() as u64 - 1
     }
 
@@ -159,19 +170,43 @@ impl Entries {
     #[inline]
     pub fn finish_commit(&mut self, sequence: u64, failure: Option<&Failure>) -> &Entry {
         let entry = self.get_entry_mut(sequence);
-        let Body::Committing(length) = entry.body else {
-            unreachable!("the entry waits for no commit")
-        };
-        entry.body = match failure {
-            None => Body::Staged(length),
-            Some(failure) => Body::Replaced(length as u32, Box::new(failure.clone())),
-        };
+        assert!(matches!(entry.body, Body::Committing), "the entry waits for no commit");
+        entry.body =
+            failure.map_or(Body::Staged, |failure| Body::Finished(Box::new(Err(failure.clone()))));
         entry
     }
 
-    /// The path of cached reads: one transfer for all leading staged replies.
+    /// Sets the reply of `sequence` to `range` of `response`. `key` is `None` for a response's first reply.
     #[inline]
-    pub fn release_staged_prefix(
+    pub fn set_received(
+        &mut self,
+        sequence: u64,
+        response: &[u8],
+        key: &mut Option<u32>,
+        range: Range<usize>,
+    ) -> &Entry {
+        let key = *key.get_or_insert_with(|| {
+            self.finished_bytes += response.len();
+            self.responses.insert((response.into(), 0)) as u32
+        });
+        self.responses[key as usize].1 += 1;
+        let entry = self.get_entry_mut(sequence);
+        entry.body = Body::Received { key, range: range.start as u32..range.end as u32 };
+        entry
+    }
+
+    /// Drops the result of the local command `sequence`, which is forwarded instead.
+    pub fn restart_entry(&mut self, sequence: u64) {
+        let entry = self.get_entry_mut(sequence);
+        entry.condition = ReleaseCondition::Forwarded { is_fetch: false };
+        if let Body::Finished(result) = std::mem::replace(&mut entry.body, Body::Running) {
+            self.finished_bytes -= result.map_or(0, |reply| reply.len());
+        }
+    }
+
+    /// The path of cached reads: one transfer for consecutive staged replies, and one for each received one.
+    #[inline]
+    pub fn release_plain_prefix(
         &mut self,
         end_sequence: u64,
         output: &mut ByteQueue,
@@ -179,40 +214,66 @@ impl Entries {
         pool: &BufferPool,
     ) {
         let mut byte_count = 0;
+        if !self.responses.is_empty() {
+            pool.reserve_bytes(
+                &mut output.buffer,
+                self.get_reply_bytes().min(REPLY_BYTES_PER_STEP),
+            );
+        }
         while self.first_sequence < end_sequence
-            && let Some(&Entry { label, condition, body: Body::Staged(length) }) =
-                self.entries.front()
+            && let Some(&Entry { label, condition, staged_length, ref body }) = self.entries.front()
         {
-            self.entries.pop_front();
-            self.first_sequence += 1;
-            byte_count += length;
+            match body {
+                Body::Staged => {
+                    self.entries.pop_front();
+                    self.first_sequence += 1;
+                    byte_count += staged_length as usize;
+                }
+                Body::Received { .. } => {
+                    self.release_staged(std::mem::take(&mut byte_count), output, pool);
+                    self.remove_first(|reply| output.buffer.extend_from_slice(reply));
+                }
+                _ => break,
+            }
             recorder.record_command(label, condition);
         }
-        self.staged_entry_bytes -= byte_count;
-        self.staged.transfer_to(output, byte_count, pool);
+        self.release_staged(byte_count, output, pool);
     }
 
-    /// Removes the first entry, which must be finished. Appends `failure` to `output`, or else its reply.
-    pub fn release_first(&mut self, output: &mut Vec<u8>, failure: Option<Failure>) {
-        let Entry { label, body, .. } = self.entries.pop_front().expect("the queue has an entry");
-        self.first_sequence += 1;
-        let (reply, staged_length) = match &body {
-            Body::Staged(length) => (&self.staged.get_bytes()[..*length], *length),
-            Body::Finished(result) => ((**result).as_deref().unwrap_or_default(), 0),
-            Body::Replaced(length, _) => {
-                (&self.staged.get_bytes()[..*length as usize], *length as usize)
-            }
-            Body::Running | Body::Committing(_) => {
-                unreachable!("the entry is not finished")
-            }
-        };
-        self.finished_bytes -= reply.len() - staged_length;
-        self.staged_entry_bytes -= staged_length;
-        match failure {
-            None => output.extend_from_slice(reply),
-            Some(failure) => ReplyWriter::new(output, Protocol::Resp2)
-                .write_error(failure.describe(label.slot.unwrap_or(0))),
+    #[inline]
+    fn release_staged(&mut self, byte_count: usize, output: &mut ByteQueue, pool: &BufferPool) {
+        if byte_count > 0 {
+            self.staged_entry_bytes -= byte_count;
+            self.staged.transfer_to(output, byte_count, pool);
         }
-        self.staged.consume(staged_length);
+    }
+
+    /// Removes the first entry, which must be finished, and passes its reply to `consume`.
+    #[inline]
+    pub fn remove_first(&mut self, consume: impl FnOnce(&[u8])) {
+        let Entry { staged_length, body, .. } =
+            self.entries.pop_front().expect("the queue has an entry");
+        self.first_sequence += 1;
+        match body {
+            Body::Staged => consume(&self.staged.get_bytes()[..staged_length as usize]),
+            Body::Finished(result) => {
+                let reply = result.unwrap_or_default();
+                self.finished_bytes -= reply.len();
+                consume(&reply);
+            }
+            Body::Received { key, range } => {
+                let (response, reply_count) = &mut self.responses[key as usize];
+                consume(&response[range.start as usize..range.end as usize]);
+                *reply_count -= 1;
+                if *reply_count == 0 {
+                    self.finished_bytes -= self.responses.remove(key as usize).0.len();
+                }
+            }
+            Body::Running | Body::Committing => unreachable!("the entry is not finished"),
+        }
+        if staged_length > 0 {
+            self.staged_entry_bytes -= staged_length as usize;
+            self.staged.consume(staged_length as usize);
+        }
     }
 }

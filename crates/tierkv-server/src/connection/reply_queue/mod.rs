@@ -13,17 +13,19 @@
 
 mod batches;
 mod entries;
+mod forwarded;
 mod operations;
 mod redirects;
+mod release;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::task::Context;
 
 use futures::FutureExt;
 use tierkv_cluster::{NamespaceGuard, RoundTicket};
 use tierkv_commands::{Protocol, ReplyWriter};
-use tierkv_runtime::instrument::{is_bug_planted, record_probe};
+use tierkv_runtime::instrument::is_bug_planted;
 use tokio::time::Instant;
 
 use self::batches::Batches;
@@ -31,7 +33,7 @@ use self::entries::{Entries, Entry};
 use self::operations::{Completion, Operations};
 pub(crate) use self::operations::{Cost, OperationResult, RemainingOperation};
 use self::redirects::Redirects;
-use super::byte_queue::ByteQueue;
+
 use super::commit_waits::{Commit, CommitWait, CommitWaits, FinishedWaits};
 use super::confirmation_waits::{ConfirmationWait, ConfirmationWaits};
 use super::pending_writes::PendingWrites;
@@ -41,8 +43,8 @@ use super::router::Router;
 use super::row_loads::{LoadOutcome, LoadingRead, RowLoads};
 use super::write_scheduler::ReplyTurn;
 use crate::buffer_pool::BufferPool;
-use crate::failure::{Failure, Redirect};
-use crate::monitoring::{ClientLabel, CommandLabel, LatencyRecorder};
+use crate::failure::{Cause, Failure};
+use crate::monitoring::CommandLabel;
 use crate::worker::Worker;
 
 /// Work in one call is limited, so that other connections get their turn.
@@ -52,6 +54,8 @@ const MAX_COMPLETED_BYTES_PER_POLL: usize = 1 << 20;
 #[derive(Default)]
 pub(crate) struct ReplyQueue {
     max_reply_bytes: Option<usize>,
+    /// Beyond this size of all replies, one that was loaded is dropped if its batch has a credit.
+    pub(super) max_held_bytes: usize,
     entries: Entries,
     batches: Batches,
     operations: Operations,
@@ -66,6 +70,8 @@ pub(crate) struct ReplyQueue {
     /// When a read last failed because waiting had shortened its timeout.
     pub(super) last_overdue_time: Option<Instant>,
     last_indeterminate_sequence: Option<u64>,
+    /// The latest group of released replies included a failure.
+    pub(super) has_released_failure: bool,
 }
 
 impl ReplyQueue {
@@ -76,11 +82,6 @@ impl ReplyQueue {
     #[inline]
     pub fn is_empty(&self) -> bool {
         self.entries.get_count() == 0
-    }
-
-    /// Returns whether the command of the first entry has no result yet. The queue must not be empty.
-    pub(super) fn is_first_running(&self) -> bool {
-        !self.entries.get_entry(self.get_first_sequence()).is_finished()
     }
 
     /// Returns whether the reply to any further command must wait for a commit.
@@ -198,10 +199,11 @@ impl ReplyQueue {
         self.entries.get_buffer().extend_from_slice(reply);
     }
 
-    /// Frees the rendered reply that is not queued yet, if it exceeds `max_bytes`. Returns whether it did.
-    #[cold]
-    pub fn discard_large_reply(&mut self, max_bytes: usize) -> bool {
-        self.entries.discard_large_reply(max_bytes)
+    /// Frees the rendered reply that is not queued yet if it exceeds `max_bytes`, and then returns its size.
+    #[inline]
+    pub fn discard_large_reply(&mut self, max_bytes: usize) -> Option<usize> {
+        let byte_count = Some(self.entries.get_rendered_bytes()).filter(|count| *count > max_bytes);
+        byte_count.inspect(|_| self.entries.discard_rendered())
     }
 
     /// Removes the rendered reply that is not queued yet.
@@ -252,38 +254,6 @@ impl ReplyQueue {
         self.operations.add_loading_write(sequence, cost, load);
     }
 
-    /// Adds the entry of a forwarded command, and returns its sequence number.
-    pub(super) fn push_forwarded(
-        &mut self,
-        label: CommandLabel,
-        cost: Cost,
-        is_behind_write: bool,
-    ) -> u64 {
-        let condition = ReleaseCondition::Forwarded { is_behind_write };
-        if is_loading_read(condition, cost) {
-            self.batches.add_load();
-        }
-        self.batches.has_separate_read |= is_behind_write && cost.read_count > 0;
-        self.push_running(label, condition, cost)
-    }
-
-    /// Lets the earlier replies of its batch leave before the unfinished forwarded read `sequence`.
-    pub(super) fn detach_forwarded_read(&mut self, sequence: u64) {
-        if let ReleaseCondition::Forwarded { is_behind_write: is_detached @ false } =
-            &mut self.entries.get_entry_mut(sequence).condition
-        {
-            *is_detached = true;
-            self.batches.finish_load(sequence);
-        }
-    }
-
-    pub(super) fn finish_forwarded(&mut self, sequence: u64, cost: Cost, result: OperationResult) {
-        if cost.read_count > 0 && result.as_ref().is_ok_and(|reply| is_load_failure(reply)) {
-            self.last_load_failure = Some(Instant::now());
-        }
-        self.record_completion(Completion::Reply { sequence, cost, result });
-    }
-
     fn push_running(
         &mut self,
         label: CommandLabel,
@@ -315,6 +285,12 @@ impl ReplyQueue {
         }
         self.operations.add_cost(Cost { request_bytes, read_count: 0 });
         self.commit_waits.add_wait(CommitWait { sequence, request_bytes, commit });
+    }
+
+    /// Returns whether the open batch has read a namespace of this node.
+    #[inline]
+    pub(super) fn needs_confirmation(&self) -> bool {
+        self.confirmation_waits.has_current_wait()
     }
 
     /// Ends the batch of the entries since the previous call; there must be at least one. Returns
@@ -456,19 +432,31 @@ impl ReplyQueue {
         completion_count > 0
     }
 
+    fn record_read_failure(&mut self, failure: &Failure) {
+        match failure.get_cause() {
+            Cause::Unavailable => self.last_load_failure = Some(Instant::now()),
+            Cause::Overdue => self.last_overdue_time = Some(Instant::now()),
+            _ => {}
+        }
+    }
+
     fn record_completion(&mut self, completion: Completion) {
         match completion {
             Completion::Loads => {}
             Completion::Commit { waits, failure } => {
                 waits.iter().for_each(|wait| self.finish_commit_wait(wait, failure.as_ref()));
             }
-            Completion::Reply { sequence, cost, result } => {
+            Completion::Reply { sequence, cost, mut result } => {
                 self.operations.subtract_cost(cost);
-                if cost.read_count > 0 && matches!(result, Err(Failure::Unavailable(_))) {
-                    self.last_load_failure = Some(Instant::now());
-                }
-                if cost.read_count > 0 && is_overdue(&result) {
-                    self.last_overdue_time = Some(Instant::now());
+                match &result {
+                    Err(failure) if cost.read_count > 0 => self.record_read_failure(failure),
+                    Ok(reply)
+                        if is_loading_read(self.entries.get_entry(sequence).condition, cost)
+                            && !self.try_keep_loaded_reply(sequence, reply.len()) =>
+                    {
+                        result = Err(Failure::NoCredit { reply_bytes: reply.len() as u32 });
+                    }
+                    _ => {}
                 }
                 let entry = self.entries.set_result(sequence, result);
                 if let (ReleaseCondition::Committed, Some(slot)) =
@@ -486,172 +474,13 @@ impl ReplyQueue {
             }
         }
     }
-
-    /// Returns whether the first reply waits for [`Self::stop_withholding`].
-    #[inline]
-    pub(super) fn is_withholding(&self) -> bool {
-        self.redirects.is_withholding()
-    }
-
-    /// Lets the redirects of all current entries leave.
-    pub(super) fn stop_withholding(&mut self) {
-        self.redirects.stop_withholding(self.get_next_sequence());
-    }
-
-    /// Moves the replies that are ready to `output`, and returns whether there were any.
-    /// `record_redirect` gets each redirect that the router does not know, before it is sent.
-    #[inline]
-    pub(super) fn release_replies(
-        &mut self,
-        output: &mut ByteQueue,
-        worker: &Worker,
-        client: ClientLabel<'_>,
-        mut record_redirect: impl FnMut(u16, &Redirect),
-    ) -> bool {
-        let start_sequence = self.get_first_sequence();
-        if self.is_withholding()
-            || self.is_empty()
-            || self.batches.get_finished().is_none()
-            || !self.entries.get_entry(start_sequence).is_finished()
-        {
-            return false;
-        }
-        let mut recorder = LatencyRecorder::new(worker, client);
-        while let Some(batch) = self.batches.get_finished() {
-            let end_sequence = batch.end_sequence;
-            recorder.select_batch(batch.start_time);
-            if batch.is_confirmed() && !self.redirects.has_repetitions() {
-                self.entries.release_staged_prefix(
-                    end_sequence,
-                    output,
-                    &mut recorder,
-                    &worker.buffer_pool,
-                );
-            }
-            if self.get_first_sequence() == end_sequence {
-                self.batches.remove_oldest();
-            } else if !self.release_entry(output, &mut recorder, &mut record_redirect) {
-                break;
-            }
-        }
-        let first_sequence = self.get_first_sequence();
-        self.writes.remove_before(first_sequence);
-        self.redirects.remove_before(first_sequence);
-        first_sequence > start_sequence
-    }
-
-    /// Releases the first entry, and returns false if it must wait.
-    fn release_entry(
-        &mut self,
-        output: &mut ByteQueue,
-        recorder: &mut LatencyRecorder<'_>,
-        record_redirect: &mut impl FnMut(u16, &Redirect),
-    ) -> bool {
-        let sequence = self.get_first_sequence();
-        let Entry { label, condition, .. } = *self.entries.get_entry(sequence);
-        let Poll::Ready(failure) = self.get_first_failure() else { return false };
-        if let Some(Failure::Redirect(redirect)) = &failure {
-            if self.redirects.try_withhold(redirect, sequence) {
-                return false;
-            }
-            // A repetition must not renew the redirect, or it would never end on a busy connection.
-            if let Some(slot) = label.slot
-                && condition != ReleaseCondition::Immediate
-                && self.redirects.find_repetition(slot, sequence).is_none()
-            {
-                record_redirect(slot, redirect);
-                self.redirects.record_sent(slot, redirect, self.get_next_sequence());
-            }
-        }
-        recorder.record_command(label, condition);
-        let failure =
-            failure.map(|failure| self.redirect_filter.filter_failure(sequence, label, failure));
-        failure.iter().for_each(|failure| recorder.record_failure(failure));
-        let reply_offset = output.buffer.len();
-        self.entries.release_first(&mut output.buffer, failure);
-        // The error of a forwarded write arrives as a rendered reply, not as a `Failure`.
-        if output.buffer[reply_offset..].starts_with(b"-INDETERMINATE") {
-            self.last_indeterminate_sequence = Some(sequence);
-        }
-        true
-    }
-
-    /// Returns the error that the first entry gets, or `Pending` if that is not decided yet.
-    fn get_first_failure(&self) -> Poll<Option<Failure>> {
-        let entry @ Entry { label, condition, .. } =
-            self.entries.get_entry(self.get_first_sequence());
-        let Some(batch) = self.batches.get_finished().filter(|_| entry.is_finished()) else {
-            return Poll::Pending;
-        };
-        let own_failure = entry
-            .get_failure()
-            .or_else(|| batch.find_failed_confirmation(condition.get_confirmed_namespace()?));
-        let Some(slot) = label.slot else { return Poll::Ready(own_failure.cloned()) };
-        if let Some(redirect) = self.redirects.find_repetition(slot, self.get_first_sequence())
-            && !may_apply(*condition, own_failure)
-        {
-            return Poll::Ready(Some(Failure::Redirect(redirect.clone())));
-        }
-        if matches!(own_failure, Some(Failure::Redirect(_)))
-            && ready!(self.writes.poll_may_apply_after(slot, self.get_first_sequence()))
-        {
-            record_probe("server.redirect_suppressed_by_later_write");
-            return Poll::Ready(Some(Failure::unavailable("this node lost the slot")));
-        }
-        Poll::Ready(own_failure.cloned())
-    }
-}
-
-/// Returns whether an owner's `reply` shows a failed load. A read that was shed must not prolong the shedding.
-fn is_load_failure(reply: &[u8]) -> bool {
-    reply.starts_with(b"-UNAVAILABLE")
-        && ![Failure::Overdue, Failure::DiskOverloaded]
-            .iter()
-            .any(|failure| is_reply_for(reply, failure))
-}
-
-#[inline]
-fn is_overdue(result: &OperationResult) -> bool {
-    match result {
-        Ok(reply) => is_reply_for(reply, &Failure::Overdue),
-        Err(failure) => matches!(failure, Failure::Overdue),
-    }
-}
-
-#[inline]
-fn is_reply_for(reply: &[u8], failure: &Failure) -> bool {
-    reply
-        .strip_prefix(b"-")
-        .is_some_and(|text| text.starts_with(failure.describe(0).to_string().as_bytes()))
 }
 
 fn is_loading_read(condition: ReleaseCondition, cost: Cost) -> bool {
-    matches!(
-        condition,
-        ReleaseCondition::Loaded(_)
-            | ReleaseCondition::Completed
-            | ReleaseCondition::Forwarded { is_behind_write: false }
-    ) && cost.read_count > 0
+    matches!(condition, ReleaseCondition::Loaded(_) | ReleaseCondition::Completed)
+        && cost.read_count > 0
 }
 
 fn may_apply(condition: ReleaseCondition, failure: Option<&Failure>) -> bool {
-    condition == ReleaseCondition::Committed
-        && matches!(failure, None | Some(Failure::Indeterminate(_)))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn forwarded_read_that_was_shed_is_no_failed_load() {
-        for (failure, expected) in
-            [(Failure::Overdue, false), (Failure::unavailable("timeout"), true)]
-        {
-            assert_eq!(
-                is_load_failure(format!("-{}\r\n", failure.describe(0)).as_bytes()),
-                expected
-            );
-        }
-    }
+    condition == ReleaseCondition::Committed && failure.is_none_or(Failure::may_apply)
 }

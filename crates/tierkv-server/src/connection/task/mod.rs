@@ -19,11 +19,12 @@ use self::pipeline_refusal::PipelineRefusal;
 use self::rebalance::Rebalance;
 use self::timers::Timers;
 use super::batch_runner::{BatchRunner, Budget, Stall};
+use super::forwarding::ConnectionState;
 use super::input::STREAMING_CAPACITY;
-use super::limits::{DEFAULT_LIMITS, RESTRICTED_LIMITS, select_limits};
+use super::limits::{DEFAULT_LIMITS, Limits, RESTRICTED_LIMITS, select_limits};
 use super::output::Output;
 use super::reader::Reader;
-use super::{CONNECTION_OVERHEAD_BYTES, LoadGate, PeerState, Transport, resize_reservation};
+use super::{LoadGate, PeerState, Transport, resize_reservation};
 use crate::entry_balance::EntryRegistration;
 use crate::failure::Failure;
 use crate::handlers::Session;
@@ -132,15 +133,7 @@ impl<T: Transport> Connection<T> {
             has_progress |= self.session.write_gate.needs_close_check() && !is_check_postponed;
             self.report_abandoned_write();
             has_progress |= self.session.router.poll_wait(context);
-            if let Session { proxy: Some(proxy), replies, write_gate, .. } = &mut self.session {
-                has_progress |= proxy.dispatcher.poll_commands(
-                    context,
-                    replies,
-                    write_gate,
-                    self.reader.get_arrivals(),
-                    self.output.get_queue().get_length(),
-                )?;
-            }
+            has_progress |= self.poll_forwarded_commands(context)?;
             has_progress |= self.poll_client_checks(context);
             has_progress |= self.session.poll_script_fetch(context);
             has_progress |= self.session.load_gate.poll_wait(context);
@@ -159,12 +152,13 @@ impl<T: Transport> Connection<T> {
             if !has_more_commands && !owes_replies && !self.is_forwarding() {
                 return Poll::Ready(Ok(Turn::Close));
             }
+            // Warm buffers are kept for the next pipeline while the node has memory to spare.
+            self.shrink_buffers(if self.is_memory_scarce() { 0 } else { STREAMING_CAPACITY });
             if !self.poll_timers(context)? {
                 if !self.session.replies.is_waiting_for_commit() {
                     self.transport.stop_coalescing();
                 }
-                self.shrink_buffers();
-                self.update_reservation();
+
                 return Poll::Pending;
             }
         }
@@ -181,10 +175,7 @@ impl<T: Transport> Connection<T> {
         let Session { reply_gate, worker, .. } = &mut self.session;
         reply_gate.update_state(&worker.server.client_memory, self.reservation.get_byte_count());
         let get_budget = |session: &Session| Budget {
-            limits: match session.is_authenticated() {
-                true => select_limits(&session.worker.server, self.reservation.get_byte_count()),
-                false => &RESTRICTED_LIMITS,
-            },
+            limits: get_limits(session, &self.reservation),
             unsent_bytes: self.output.get_queue().get_length(),
         };
         self.runner.start_commands(
@@ -194,6 +185,29 @@ impl<T: Transport> Connection<T> {
             &self.transport,
             get_budget,
         )
+    }
+
+    #[inline]
+    fn poll_forwarded_commands(&mut self, context: &mut Context<'_>) -> io::Result<bool> {
+        if self.session.proxy.as_ref().is_none_or(|proxy| proxy.forwarder.is_idle()) {
+            return Ok(false);
+        }
+        let limits = get_limits(&self.session, &self.reservation);
+        let Session { proxy: Some(proxy), worker, replies, write_gate, reply_gate, .. } =
+            &mut self.session
+        else {
+            return Ok(false);
+        };
+        let state = &mut ConnectionState {
+            worker,
+            replies,
+            gate: write_gate,
+            arrivals: self.reader.get_arrivals(),
+            limits,
+            unsent_bytes: self.output.get_queue().get_length(),
+            is_memory_exhausted: reply_gate.is_closed(),
+        };
+        proxy.forwarder.poll_commands(context, state)
     }
 
     #[inline]
@@ -243,7 +257,7 @@ impl<T: Transport> Connection<T> {
         }
         let ticket = transport.get_input_ticket();
         self.runner.record_input(ticket.unwrap_or_else(|| session.worker.routes.get_ticket()));
-        if is_between_bursts {
+        if is_between_bursts && session.proxy.is_none() {
             session.router.close_moving_namespaces();
         }
         if !session.is_closing {
@@ -266,11 +280,15 @@ impl<T: Transport> Connection<T> {
 
     #[inline]
     fn release_replies(&mut self) -> bool {
-        let Session { replies, router, worker, peer_address, user, .. } = &mut self.session;
+        let Session { replies, router, worker, peer_address, user, proxy, .. } = &mut self.session;
         let client = ClientLabel { peer_address, user: user.as_ref() };
         let record_redirect = |slot, redirect: &_| router.record_redirect(slot, redirect);
         let mut has_progress =
             replies.release_replies(self.output.get_queue(), worker, client, record_redirect);
+        if let Some(proxy) = proxy {
+            has_progress |= proxy.forwarder.record_release(replies);
+            router.release_closed_guards(replies.get_first_sequence()..replies.get_next_sequence());
+        }
         if replies.is_empty() && (self.runner.get_stall() != Stall::Commands || router.is_blocked())
         {
             // A command that waited for its guard to be released can now be routed.
@@ -280,7 +298,7 @@ impl<T: Transport> Connection<T> {
     }
 
     fn is_forwarding(&self) -> bool {
-        self.session.proxy.as_ref().is_some_and(|proxy| !proxy.dispatcher.is_idle())
+        self.session.proxy.as_ref().is_some_and(|proxy| !proxy.forwarder.get_pipeline().is_empty())
     }
 
     fn may_have_waiting_write(&self) -> bool {
@@ -314,21 +332,35 @@ impl<T: Transport> Connection<T> {
         self.session.worker.server.is_client_memory_scarce()
     }
 
-    /// Keeps warm buffers for the next pipeline while the node has memory to spare.
+    /// Frees the unused buffers above about `capacity` bytes.
     #[inline]
-    fn shrink_buffers(&mut self) {
-        let capacity = if self.is_memory_scarce() { 4 * 1024 } else { STREAMING_CAPACITY };
+    fn shrink_buffers(&mut self, capacity: usize) {
+        let Session { replies, proxy, worker, .. } = &mut self.session;
         self.reader.shrink_to(capacity);
-        self.output.get_queue().release_buffer(&self.session.worker.buffer_pool);
-        self.session.replies.shrink_to(capacity, &self.session.worker.buffer_pool);
+        self.output.get_queue().release_buffer(&worker.buffer_pool);
+        replies.shrink_to(capacity, &worker.buffer_pool);
+        proxy.iter_mut().for_each(|proxy| proxy.forwarder.shrink_to(capacity));
+        let byte_count = self.update_reservation();
+        if capacity == 0 {
+            self.reservation.shrink(self.reservation.get_byte_count() - byte_count);
+        }
     }
 
+    /// Returns the size of the buffers. The fixed memory of a connection is no part of the client buffers.
     #[inline]
-    fn update_reservation(&mut self) {
-        let byte_count = CONNECTION_OVERHEAD_BYTES
-            + self.reader.get_size_bytes()
+    fn update_reservation(&mut self) -> usize {
+        let byte_count = self.reader.get_size_bytes()
             + self.output.get_queue().buffer.capacity()
             + self.session.get_size_bytes();
         resize_reservation(&mut self.reservation, byte_count);
+        byte_count
+    }
+}
+
+#[inline]
+fn get_limits(session: &Session, reservation: &Reservation) -> Limits {
+    match session.is_authenticated() {
+        true => select_limits(&session.worker.server, reservation.get_byte_count()),
+        false => RESTRICTED_LIMITS,
     }
 }

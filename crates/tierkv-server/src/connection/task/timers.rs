@@ -32,6 +32,9 @@ pub(super) const MIN_PIPELINE_PART_BYTES: u64 = 4096;
 /// filled its own.
 const EVICTION_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// A connection frees its buffers once it has started no command for this long.
+const BUFFER_IDLE_TIME: Duration = Duration::from_secs(1);
+
 /// The optional times are set when the connection next waits, to keep clock reads off the hot path.
 pub(super) struct Timers {
     sleep: Pin<Box<Sleep>>,
@@ -137,7 +140,24 @@ impl<T: Transport> Connection<T> {
             || self.get_write_resume_time().is_some()
             || self.is_waiting_for_client()
             || self.has_large_transaction();
-        if has_deadline { self.poll_deadlines(context) } else { Ok(false) }
+        if has_deadline { self.poll_deadlines(context) } else { Ok(self.poll_idle_timer(context)) }
+    }
+
+    /// Frees the buffers of an idle connection. The timer is moved only when it has expired.
+    #[inline]
+    fn poll_idle_timer(&mut self, context: &mut Context<'_>) -> bool {
+        if self.reservation.get_byte_count() == 0
+            || self.timers.sleep.as_mut().poll(context).is_pending()
+        {
+            return false;
+        }
+        let deadline = self.runner.get_last_command_time() + BUFFER_IDLE_TIME;
+        if Instant::now() >= deadline {
+            self.shrink_buffers(0);
+            return false;
+        }
+        self.timers.sleep.as_mut().reset(deadline);
+        self.timers.sleep.as_mut().poll(context).is_ready()
     }
 
     /// Gives the connection of a revoked user the time of a new one to authenticate.
@@ -190,7 +210,10 @@ impl<T: Transport> Connection<T> {
     }
 
     fn has_found_no_owner(&self) -> bool {
-        self.session.proxy.as_ref().is_some_and(|proxy| proxy.dispatcher.has_hold_timed_out())
+        self.session
+            .proxy
+            .as_ref()
+            .is_some_and(|proxy| proxy.forwarder.get_pipeline().has_route_timed_out())
     }
 
     fn is_waiting_for_client(&self) -> bool {
@@ -199,7 +222,10 @@ impl<T: Transport> Connection<T> {
         if self.session.replies.is_empty() {
             return has_partial_request || self.output.has_unsent_bytes();
         }
-        self.session.proxy.as_ref().is_some_and(|proxy| proxy.dispatcher.is_waiting_for_client())
+        self.session
+            .proxy
+            .as_ref()
+            .is_some_and(|proxy| proxy.forwarder.get_pipeline().is_credit_exhausted())
             && self.output.has_unsent_bytes()
     }
 

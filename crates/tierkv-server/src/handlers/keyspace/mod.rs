@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep};
 
 pub(super) use self::full_scan::Query;
 pub(super) use self::single_namespace::parse_scan_start;
-use super::{Flow, HandlerResult, Session};
+use super::{Flow, HandlerResult, Session, Wait};
 use crate::connection::{Cost, OperationResult, Request};
 use crate::failure::Failure;
 use crate::monitoring::CommandLabel;
@@ -38,7 +38,7 @@ impl Session {
         create_operation: impl FnOnce(Arc<Worker>, Protocol) -> F,
     ) -> Flow {
         if !self.replies.is_empty() {
-            return Flow::Blocked;
+            return Flow::Blocked(Wait::Replies);
         }
         // The operation may wait for a planned move, which waits for the guards.
         self.router.release_guards();
@@ -63,7 +63,7 @@ impl Session {
     /// Answers like the endpoint if this node owns the cursor's slot, and else with `MOVED`.
     fn start_routed_scan(&mut self, request: &Request<'_>) -> HandlerResult {
         if !self.replies.is_empty() {
-            return Ok(Flow::Blocked);
+            return Ok(Flow::Blocked(Wait::Replies));
         }
         let (_, start) = parse_scan_start(request.arguments)?;
         let flow = self.start_namespace_command(request, get_position_slot(start));

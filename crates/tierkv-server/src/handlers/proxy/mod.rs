@@ -1,22 +1,24 @@
 //! The entry node's side of the non-cluster endpoint: turns commands with keys into forwarded ones.
 
+mod forward;
 mod split;
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
-use smallvec::SmallVec;
+use tierkv_cache::Guard;
 use tierkv_commands::{CommandError, CommandId, CommandKind, KeyRange, Role};
 use tierkv_format::key::get_position_slot;
 
+use self::forward::Forward;
 use self::split::{
     Parts, encode_command, encode_transaction, is_divisible, split_command, split_transaction,
 };
 use super::keyspace::{Query, parse_scan_start};
 use super::transaction::{OpenTransaction, check_size, get_watch_size_bytes};
-use super::{Flow, HandlerResult, Refusal, Session, get_common_slot, get_keyword};
-use crate::connection::{Dispatcher, Forward, Merge, Rejection, RemoteWatch, Request, WriteKind};
-use crate::handlers::write::reject_write;
-use crate::monitoring::CommandLabel;
+use super::{Flow, HandlerResult, Refusal, Session, Wait, get_common_slot, get_keyword};
+use crate::connection::{Forwarder, Merge, RemoteWatch, Request, WriteKind};
+use crate::pipeline::Access;
 use crate::worker::Port;
 
 const NOT_ATOMIC_ERROR: &str = "CROSSSLOT MSET and MULTI are atomic only within one slot, as are \
@@ -35,15 +37,17 @@ pub(super) struct ProxyWatch {
 }
 
 pub(crate) struct Proxy {
-    pub dispatcher: Dispatcher,
+    pub forwarder: Forwarder,
     pub(super) watch: Option<ProxyWatch>,
 }
 
 impl Session {
     /// Makes this a session of the endpoint or the shard port, before its first command.
     pub fn enable_proxy(&mut self) {
-        let dispatcher = Dispatcher::new(self.worker.clone());
-        self.proxy = Some(Box::new(Proxy { dispatcher, watch: None }));
+        // Owners compare the low 32 bits, and number their direct clients from 1.
+        let client_id = self.worker.server.env.next_u64() | 1 << 31;
+        (self.write_gate.client_id, self.write_gate.is_routed) = (client_id, true);
+        self.proxy = Some(Box::new(Proxy { forwarder: Forwarder::new(client_id), watch: None }));
         self.replies.redirect_filter.refuses_redirects = true;
         self.update_client_info(|info| info.is_proxied = true);
     }
@@ -54,10 +58,51 @@ impl Session {
 
     /// Starts a command outside a transaction.
     #[inline(never)]
-    pub(super) fn start_proxied_command(&mut self, request: &Request<'_>) -> HandlerResult {
+    pub(super) fn start_proxied_command(
+        &mut self,
+        request: &Request<'_>,
+        cache_guard: &Guard,
+    ) -> HandlerResult {
+        let Request { command, arguments, .. } = *request;
+        let Some(key) = request.first_key.filter(|_| command.id != CommandId::Watch) else {
+            return self.start_unkeyed_command(request);
+        };
+        let kind =
+            (command.role == Role::Write).then(|| WriteKind::from_request(command.id, arguments));
+        let access = match (command.kind, command.role) {
+            (CommandKind::Read, _) => Access::PlainRead,
+            (_, Role::Write)
+                if kind == Some(WriteKind::Expiry) || command.is_reply_storable(arguments) =>
+            {
+                Access::Write
+            }
+            (_, Role::Write) => Access::ReturningWrite,
+            _ => Access::Query,
+        };
+        let mut forward = Forward::new(access);
+        let Some(slot) = self.find_single_slot(request)? else {
+            if access.is_write() && !self.may_split_transactions() {
+                return Err(Refusal::Fixed(NOT_ATOMIC_ERROR));
+            }
+            let flow = self.reserve_parts(request, request.key_count);
+            return Ok(flow.unwrap_or_else(|| {
+                self.forward_parts(request, forward, split_command(command, arguments))
+            }));
+        };
+        forward.write_target = Some(key.position).zip(kind);
+        let encoded = request
+            .get_encoded()
+            .map_or_else(|| encode_command(slot, arguments).remove(0).1.into(), Cow::Borrowed);
+        self.run_or_forward(request, slot, &encoded, forward, |session| {
+            session.start_local_command(request, cache_guard)
+        })
+    }
+
+    /// Starts `WATCH`, or a command without a key.
+    fn start_unkeyed_command(&mut self, request: &Request<'_>) -> HandlerResult {
         let Request { command, arguments, .. } = *request;
         let server = &self.worker.server;
-        let (parts, merge) = match command.id {
+        let parts = match command.id {
             CommandId::Cluster
                 if self.port == Port::Proxy && get_keyword(arguments, 1) != "keyslot" =>
             {
@@ -74,7 +119,7 @@ impl Session {
             }
             CommandId::Watch => return self.start_guarded_watch(request, Self::forward_watch),
             CommandId::Scan | CommandId::DbSize | CommandId::Keys if !self.replies.is_empty() => {
-                return Ok(Flow::Blocked);
+                return Ok(Flow::Blocked(Wait::Replies));
             }
             CommandId::Scan => {
                 let slot = get_position_slot(parse_scan_start(arguments)?.1);
@@ -91,45 +136,13 @@ impl Session {
                 self.is_behind_barrier = true;
                 (slots.flat_map(|slot| encode_command(slot, arguments)).collect(), merge)
             }
-            _ if request.key_count == 0 => return self.start_other_command(request),
-            _ => match self.find_single_slot(request)? {
-                Some(slot) => (encode_command(slot, arguments), Merge::First),
-                None if command.role == Role::Write && !self.may_split_transactions() => {
-                    return Err(Refusal::Fixed(NOT_ATOMIC_ERROR));
-                }
-                None => split_command(command, arguments),
-            },
+            _ => return self.start_other_command(request),
         };
-        let is_write = command.role == Role::Write;
-        let kind = is_write.then(|| WriteKind::from_request(command.id, arguments));
-        let first_position = request.first_key.map(|key| key.position);
-        let write_target = first_position.filter(|_| parts.len() == 1).zip(kind);
-        let stored_positions = match (kind.is_some_and(WriteKind::stores_data), request.key_count) {
-            (false, _) => SmallVec::new(),
-            (true, 1) => first_position.into_iter().collect(),
-            (true, _) => {
-                request.hash_keys(self.worker.server.key_hasher).map(|key| key.position).collect()
-            }
-        };
-        let forward =
-            Forward { parts, merge, is_write, write_target, stored_positions, watch: None };
-        if is_write
-            && self.is_write_window_full(request)
-            && !self.is_continuation(request, &forward)
-        {
-            return Ok(Flow::Blocked);
-        }
-        Ok(self.forward_command(request, forward))
-    }
-
-    fn is_continuation(&mut self, request: &Request<'_>, forward: &Forward) -> bool {
-        let (dispatcher, now) = (&self.get_proxy().dispatcher, request.batch.start_time);
-        forward
-            .write_target
-            .is_some_and(|(position, kind)| dispatcher.is_continuation(position, kind, now))
+        Ok(self.forward_parts(request, Forward::new(Access::Query), parts))
     }
 
     /// Returns the slot of all keys of `request`, or `None` if this session divides the command.
+    #[inline]
     pub(super) fn find_single_slot(&self, request: &Request<'_>) -> HandlerResult<Option<u16>> {
         let Request { command, arguments, .. } = *request;
         match get_common_slot(request) {
@@ -146,35 +159,6 @@ impl Session {
     fn may_split_transactions(&self) -> bool {
         let own_setting = self.user.as_ref().and_then(|user| user.split_transactions);
         own_setting.unwrap_or(self.worker.server.config.split_transactions)
-    }
-
-    pub(super) fn is_write_window_full(&self, request: &Request<'_>) -> bool {
-        (self.proxy.as_ref())
-            .is_some_and(|proxy| proxy.dispatcher.is_write_window_full(request.batch.start_time))
-    }
-
-    fn forward_command(&mut self, request: &Request<'_>, forward: Forward) -> Flow {
-        let is_continuation = self.is_continuation(request, &forward);
-        let drop_erased_writes = self.user.as_ref().is_some_and(|user| user.drop_erased_writes);
-        let Self { worker, replies, write_gate, router, protocol, proxy, .. } = self;
-        if forward.is_write
-            && let Err(failure) =
-                write_gate.admit_forwarded_write(request.batch, replies, is_continuation)
-        {
-            let label = CommandLabel::new(request, None);
-            return reject_write(worker, replies, label, Rejection::Refused(failure));
-        }
-        let read_timeout =
-            router.read_timeout.filter(|_| request.command.kind == CommandKind::Read);
-        let proxy = proxy.as_mut().expect("the session belongs to the non-cluster endpoint");
-        proxy.dispatcher.add_command(
-            replies,
-            write_gate,
-            request,
-            (*protocol, read_timeout, drop_erased_writes),
-            forward,
-        );
-        Flow::Started
     }
 
     fn forward_watch(&mut self, request: &Request<'_>) -> HandlerResult {
@@ -194,15 +178,15 @@ impl Session {
             return Ok(self.finish_immediate(request));
         }
         let forward = Forward {
-            parts: encode_command(slot, request.arguments),
-            merge: Merge::First,
-            is_write: false,
-            write_target: None,
-            stored_positions: SmallVec::new(),
             watch: Some((watch.remote.clone(), watch.command_count)),
+            ..Forward::new(Access::Query)
         };
         (watch.command_count, watch.size_bytes) = (watch.command_count + 1, size_bytes);
-        Ok(self.forward_command(request, forward))
+        Ok(self.forward_parts(
+            request,
+            forward,
+            (encode_command(slot, request.arguments), Merge::First),
+        ))
     }
 
     /// Starts the `EXEC` of a valid transaction. Returns `None` if it names no key.
@@ -216,7 +200,7 @@ impl Session {
             transaction.add_slot(watch.slot);
             transaction.is_cross_slot |= watch.is_cross_slot;
         }
-        let script = &transaction.script;
+        let script = &mut transaction.script;
         let (parts, merge): (Parts, _) = match (transaction.is_cross_slot, transaction.slot) {
             (true, _) if watch.is_some() || script.once.is_some() => {
                 return Err(Refusal::CrossSlot);
@@ -230,13 +214,22 @@ impl Session {
             true => Some((RemoteWatch::new(self.worker.server.env.next_u64()), 0)),
             false => watch.map(|watch| (watch.remote, watch.command_count)),
         };
-        let (kind, is_write) = (script.get_write_kind(), !script.is_read_only());
-        let positions = (script.get_positions().iter())
-            .filter_map(|(position, is_written)| is_written.then_some(*position));
-        let write_target = positions.clone().next().filter(|_| parts.len() == 1).zip(kind);
-        let stored_positions =
-            positions.filter(|_| kind.is_some_and(WriteKind::stores_data)).collect();
-        let forward = Forward { parts, merge, is_write, write_target, stored_positions, watch };
-        Ok(Some(self.forward_command(request, forward)))
+        let access = match (script.is_read_only(), script.returns_values) {
+            (true, _) => Access::Query,
+            (false, true) => Access::ReturningWrite,
+            (false, false) => Access::Write,
+        };
+        let first_write = script.get_positions().iter().find(|(_, is_written)| *is_written);
+        let position = first_write.map(|(position, _)| *position).filter(|_| parts.len() == 1);
+        let forward =
+            Forward { access, write_target: position.zip(script.get_write_kind()), watch };
+        if let ([(slot, encoded)], None, false) =
+            (&parts[..], &forward.watch, transaction.is_cross_slot)
+        {
+            let run =
+                |session: &mut Self| Ok(session.start_local_transaction(request, *slot, script));
+            return self.run_or_forward(request, *slot, encoded, forward, run).map(Some);
+        }
+        Ok(Some(self.forward_parts(request, forward, (parts, merge))))
     }
 }

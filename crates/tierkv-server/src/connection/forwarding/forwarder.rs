@@ -1,0 +1,291 @@
+//! Connects the [`Pipeline`] of one client connection to its reply queue, the links and the clock.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::Context;
+
+use bytes::{Bytes, BytesMut};
+use futures::FutureExt;
+use tierkv_runtime::instrument::record_probe;
+use tokio::time::{Instant, Sleep, sleep_until};
+
+use super::destinations::{NodeEnvironment, UsedLinks};
+use super::flights::Flights;
+use super::merge::{Merge, SplitCommand};
+use super::remote_watch::RemoteWatch;
+use crate::connection::arrivals::{Arrival, ArrivalTracker};
+use crate::connection::limits::Limits;
+use crate::connection::reply_gate::LARGE_REPLY_BYTES;
+use crate::connection::{AdmissionResult, ReplyQueue, WriteGate};
+use crate::pipeline::{Command, CreditLimits, Pipeline};
+use crate::worker::Worker;
+
+/// A connection admits no command while requests of this size have not started on their owners. So an
+/// owner slows it as TCP slows a client of the direct port.
+pub(super) const ACCEPTANCE_WINDOW_BYTES: usize = 256 * 1024;
+/// Small requests share allocations of this size.
+const REQUEST_CHUNK_BYTES: usize = 4096;
+
+pub(crate) struct WriteState {
+    pub arrival: Arrival,
+    pub was_overtaken: bool,
+    pub is_expiry: bool,
+    /// That of the connection's previous write, if this one directly follows it on the same key.
+    pub inherited: Option<AdmissionResult>,
+}
+
+impl WriteState {
+    #[inline]
+    pub(super) fn is_continuation(&self) -> bool {
+        self.is_expiry && self.inherited == Some(AdmissionResult::Queued)
+    }
+}
+
+/// What a client's command asks of one slot.
+pub(crate) struct Part {
+    /// That of the client's command in the reply queue.
+    pub sequence: u64,
+    /// Present if the command has several parts.
+    pub index: Option<u16>,
+    pub request: Bytes,
+    pub is_resp3: bool,
+    pub drop_erased_writes: bool,
+    /// It does not count against [`ACCEPTANCE_WINDOW_BYTES`].
+    pub is_accepted: bool,
+    /// Present if the wait for admission has shortened `read_timeout`.
+    pub load_deadline: Option<Instant>,
+    pub write: Option<Box<WriteState>>,
+    /// With the number of its earlier `WATCH` commands.
+    pub watch: Option<Box<(Arc<RemoteWatch>, u32)>>,
+}
+
+impl Part {
+    #[inline]
+    fn get_size_bytes(&self) -> usize {
+        self.request.len() + self.write.as_ref().map_or(0, |_| size_of::<WriteState>())
+    }
+}
+
+/// The state of the connection that its forwarded commands use.
+pub(in crate::connection) struct ConnectionState<'a> {
+    pub worker: &'a Arc<Worker>,
+    pub replies: &'a mut ReplyQueue,
+    pub gate: &'a mut WriteGate,
+    pub arrivals: &'a ArrivalTracker,
+    pub limits: Limits,
+    /// The released replies that the client has not taken.
+    pub unsent_bytes: usize,
+    pub is_memory_exhausted: bool,
+}
+
+pub(crate) struct Forwarder {
+    /// Identifies the connection among the recent writes of every owner.
+    pub(super) client_id: u64,
+    pub(super) pipeline: Pipeline<Part>,
+    pub(super) flights: Flights,
+    /// By sequence number.
+    pub(super) split_commands: BTreeMap<u64, SplitCommand>,
+    /// The memory of the parts and of `split_commands`, outside `pipeline`.
+    pub(super) heap_bytes: usize,
+    pub(super) unaccepted_bytes: usize,
+    part_count: usize,
+    /// See `Environment::get_progress_time`.
+    pub(super) progress_time: Instant,
+    request_chunk: BytesMut,
+    timer: Option<Pin<Box<Sleep>>>,
+    was_checking_close: bool,
+    had_unsent_bytes: bool,
+}
+
+impl Forwarder {
+    pub fn new(client_id: u64) -> Self {
+        Self {
+            client_id,
+            pipeline: Pipeline::default(),
+            flights: Flights::default(),
+            split_commands: BTreeMap::new(),
+            heap_bytes: 0,
+            unaccepted_bytes: 0,
+            part_count: 0,
+            progress_time: Instant::now(),
+            request_chunk: BytesMut::new(),
+            timer: None,
+            was_checking_close: false,
+            had_unsent_bytes: false,
+        }
+    }
+
+    #[inline]
+    pub fn get_pipeline(&self) -> &Pipeline<Part> {
+        &self.pipeline
+    }
+
+    #[inline]
+    pub fn is_idle(&self) -> bool {
+        self.pipeline.is_empty() && self.flights.is_empty()
+    }
+
+    /// Includes the credit for replies that have not arrived.
+    #[inline]
+    pub fn get_size_bytes(&self) -> usize {
+        self.pipeline.get_size_bytes() + self.heap_bytes + self.pipeline.get_credit_bytes()
+    }
+
+    /// Frees the memory of an idle connection above about `capacity` bytes.
+    #[inline]
+    pub fn shrink_to(&mut self, capacity: usize) {
+        self.pipeline.shrink_to(capacity);
+        if self.pipeline.is_empty() && capacity < REQUEST_CHUNK_BYTES {
+            self.request_chunk = BytesMut::new();
+            self.flights.release_memory();
+        }
+    }
+
+    /// Returns whether the connection must admit no further command. It holds `reply_bytes` of replies.
+    #[inline]
+    pub(in crate::connection) fn is_full(&self, limits: &Limits, reply_bytes: usize) -> bool {
+        self.pipeline.is_credit_exhausted()
+            || reply_bytes + self.pipeline.get_credit_bytes() >= limits.reply_bytes
+            || self.unaccepted_bytes >= ACCEPTANCE_WINDOW_BYTES
+            || self.heap_bytes + self.part_count * Pipeline::<Part>::COMMAND_BYTES
+                >= limits.retained_bytes
+    }
+
+    /// Copies a request, which is kept until its reply is released.
+    #[inline]
+    pub fn copy_request(&mut self, request: &[u8]) -> Bytes {
+        if request.len() > self.request_chunk.capacity() {
+            if request.len() > REQUEST_CHUNK_BYTES / 4 {
+                return Bytes::copy_from_slice(request);
+            }
+            self.request_chunk = BytesMut::with_capacity(REQUEST_CHUNK_BYTES);
+        }
+        self.request_chunk.extend_from_slice(request);
+        self.request_chunk.split().freeze()
+    }
+
+    /// Adds `command`. If its part is accepted, it has started in place.
+    #[inline]
+    pub fn add_command(&mut self, command: Command<Part>) {
+        self.heap_bytes += command.payload.get_size_bytes();
+        self.part_count += 1;
+        if command.payload.is_accepted {
+            self.pipeline.add_started_command(command);
+        } else {
+            self.unaccepted_bytes += command.payload.request.len();
+            self.pipeline.add_command(command);
+        }
+    }
+
+    /// Records that the client's command `sequence` has `part_count` parts.
+    pub fn add_split_command(&mut self, sequence: u64, merge: Merge, part_count: usize) {
+        record_probe("server.multi_slot_command");
+        let command = SplitCommand::new(merge, part_count);
+        self.heap_bytes += command.get_size_bytes();
+        self.split_commands.insert(sequence, command);
+    }
+
+    /// Forgets the commands whose replies have left `replies`, and takes back those that started in place
+    /// and have lost their namespace. Returns whether a further poll may make progress.
+    #[inline]
+    pub(in crate::connection) fn record_release(&mut self, replies: &mut ReplyQueue) -> bool {
+        let (first_sequence, recalled) =
+            (replies.get_first_sequence(), replies.recall_redirected());
+        if recalled.is_empty()
+            && self.pipeline.get_first_payload().is_none_or(|part| part.sequence >= first_sequence)
+        {
+            return false;
+        }
+        let now = Instant::now();
+        if !replies.has_released_failure {
+            self.progress_time = now;
+        }
+        self.pipeline.remove_answered(now, |part| {
+            let is_answered = part.sequence < first_sequence;
+            if is_answered {
+                self.heap_bytes -= part.get_size_bytes();
+                self.part_count -= 1;
+            }
+            is_answered
+        });
+        for (sequence, refusal) in recalled {
+            record_probe("server.local_command_recalled");
+            let number = self.pipeline.find_number(|part| part.sequence < sequence);
+            self.refuse_command(number, refusal, now);
+        }
+        true
+    }
+
+    /// Returns whether anything happened. After an error, the connection must close without a reply.
+    #[inline]
+    pub(in crate::connection) fn poll_commands(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &mut ConnectionState<'_>,
+    ) -> io::Result<bool> {
+        let now = Instant::now();
+        state.replies.max_held_bytes = state.limits.reply_bytes;
+        let mut has_progress = self.poll_responses(context, state, now)?;
+        if std::mem::replace(&mut self.was_checking_close, state.gate.needs_close_check()) {
+            self.pipeline.request_pass();
+        }
+        if state.unsent_bytes > 0 || std::mem::take(&mut self.had_unsent_bytes) {
+            (self.progress_time, self.had_unsent_bytes) = (now, state.unsent_bytes > 0);
+        }
+        let (mut used_links, worker) = (UsedLinks::new(), state.worker);
+        self.pipeline.dispatch_commands(&mut NodeEnvironment {
+            worker,
+            credit_limits: get_credit_limits(state),
+            gate: state.gate,
+            arrivals: state.arrivals,
+            now,
+            progress_time: self.progress_time,
+            cached_links: &mut worker.cached_links.lock(),
+            routes: None,
+            used_links: &mut used_links,
+        });
+        has_progress |= self.send_batches(state, &used_links, now);
+        if self.pipeline.has_waiting_command() {
+            has_progress |= state.replies.release_eagerly();
+        }
+        while let Some((number, failure)) = self.pipeline.take_failure() {
+            self.fail_part(number, failure, state);
+            has_progress = true;
+        }
+        Ok(has_progress || self.poll_timer(context, worker, now))
+    }
+
+    /// Returns whether the pipeline's next deadline has passed.
+    #[inline]
+    fn poll_timer(&mut self, context: &mut Context<'_>, worker: &Worker, now: Instant) -> bool {
+        let read_timeout = worker.server.config.read_timeout.get();
+        let Some(deadline) = self.pipeline.get_next_deadline(read_timeout) else { return false };
+        let timer = self.timer.get_or_insert_with(|| Box::pin(sleep_until(deadline)));
+        // An early wake-up is harmless, and cheaper than moving the timer for each fetch.
+        if timer.deadline() <= now || timer.deadline() > deadline {
+            timer.as_mut().reset(deadline);
+        }
+        timer.poll_unpin(context).is_ready()
+    }
+}
+
+#[inline]
+fn get_credit_limits(state: &ConnectionState<'_>) -> CreditLimits {
+    let (memory, limits) = (&state.worker.server.client_memory, &state.limits);
+    let held_bytes = state.replies.get_reply_bytes() + state.unsent_bytes;
+    let spare_bytes = (memory.get_limit_bytes() / 4).saturating_sub(memory.get_used_bytes());
+    let total_bytes = limits.reply_bytes.saturating_sub(held_bytes);
+    CreditLimits {
+        total_bytes,
+        urgent_bytes: total_bytes.max(spare_bytes / 2),
+        admits_first_command: state.unsent_bytes < limits.unsent_bytes
+            && !state.replies.is_first_ready(),
+        max_reply_bytes: if state.is_memory_exhausted {
+            LARGE_REPLY_BYTES
+        } else {
+            u32::MAX as usize
+        },
+    }
+}

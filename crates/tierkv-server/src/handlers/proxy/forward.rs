@@ -1,0 +1,175 @@
+//! Adds a client's command to the pipeline of its connection.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tierkv_format::{Position, SLOT_COUNT};
+
+use super::split::Parts;
+use crate::connection::{
+    AdmissionResult, Merge, Part, Rejection, RemoteWatch, Request, WriteKind, WriteState,
+};
+use crate::handlers::write::reject_write;
+use crate::handlers::{Flow, HandlerResult, Session, Wait};
+use crate::monitoring::CommandLabel;
+use crate::pipeline::{Access, Command, Pipeline};
+
+/// A command with at most this many keys starts without a check of the client buffers.
+const MAX_UNRESERVED_KEY_COUNT: usize = 16;
+
+/// What the parts of one command share.
+pub(super) struct Forward {
+    pub access: Access,
+    /// The first written key and the kind of a write to one slot.
+    pub write_target: Option<(Position, WriteKind)>,
+    /// With the number of its earlier `WATCH` commands.
+    pub watch: Option<(Arc<RemoteWatch>, u32)>,
+}
+
+impl Forward {
+    #[inline]
+    pub fn new(access: Access) -> Self {
+        Self { access, write_target: None, watch: None }
+    }
+}
+
+impl Session {
+    /// Starts a command with `run` if this node owns `slot`, and otherwise forwards `encoded`.
+    #[inline(always)]
+    pub(super) fn run_or_forward(
+        &mut self,
+        request: &Request<'_>,
+        slot: u16,
+        encoded: &[u8],
+        forward: Forward,
+        run: impl FnOnce(&mut Self) -> HandlerResult,
+    ) -> HandlerResult {
+        let is_local =
+            self.router.find_served_epoch(slot, forward.access == Access::PlainRead).is_some()
+                && self.get_proxy().forwarder.get_pipeline().may_run_in_place(slot);
+        let (is_started, inherited) =
+            match if is_local { run(self)? } else { Flow::Blocked(Wait::Route) } {
+                // Otherwise it has failed for good.
+                Flow::Started if self.replies.get_last_slot().is_some() => (true, None),
+                Flow::Blocked(Wait::Route) => match self.admit_forwarded_command(request, &forward)
+                {
+                    Ok(inherited) => (false, inherited),
+                    Err(flow) => return Ok(flow),
+                },
+                flow => return Ok(flow),
+            };
+        let encoded = self.get_proxy().forwarder.copy_request(encoded);
+        let mut command = self.create_part(request, &forward, inherited, slot, encoded);
+        command.payload.is_accepted = is_started;
+        self.get_proxy().forwarder.add_command(command);
+        Ok(Flow::Started)
+    }
+
+    /// Returns `None` if the client buffers have room for the parts of a command with `key_count` keys.
+    pub(super) fn reserve_parts(
+        &mut self,
+        request: &Request<'_>,
+        key_count: usize,
+    ) -> Option<Flow> {
+        let needed_bytes = 2 * key_count.min(SLOT_COUNT) * Pipeline::<Part>::COMMAND_BYTES;
+        let has_room = key_count <= MAX_UNRESERVED_KEY_COUNT
+            || self.reply_gate.has_room(&self.worker.server.client_memory, needed_bytes);
+        (!has_room).then(|| self.wait_for_memory(request, needed_bytes))
+    }
+
+    pub(super) fn forward_parts(
+        &mut self,
+        request: &Request<'_>,
+        forward: Forward,
+        (parts, merge): (Parts, Merge),
+    ) -> Flow {
+        let (sequence, is_split) = (self.replies.get_next_sequence(), parts.len() > 1);
+        let inherited = match self.admit_forwarded_command(request, &forward) {
+            Ok(inherited) => inherited,
+            Err(flow) => return flow,
+        };
+        if is_split {
+            self.get_proxy().forwarder.add_split_command(sequence, merge, parts.len());
+        }
+        for (index, (slot, encoded)) in (0..).zip(parts) {
+            let mut command = self.create_part(
+                request,
+                &forward,
+                inherited,
+                slot,
+                encoded.into_boxed_slice().into(),
+            );
+            command.payload.index = is_split.then_some(index);
+            self.get_proxy().forwarder.add_command(command);
+        }
+        Flow::Started
+    }
+
+    /// Adds the command's entry to the reply queue, and returns the result that a write inherits.
+    #[inline(always)]
+    fn admit_forwarded_command(
+        &mut self,
+        request: &Request<'_>,
+        forward: &Forward,
+    ) -> Result<Option<AdmissionResult>, Flow> {
+        let Self { worker, replies, write_gate, .. } = self;
+        let (label, is_write, mut inherited) =
+            (CommandLabel::new(request, None), forward.access.is_write(), None);
+        if is_write {
+            inherited = write_gate
+                .admit_forwarded_write(&worker.server, request.batch, replies, forward.write_target)
+                .map_err(|failure| {
+                    reject_write(worker, replies, label, Rejection::Refused(failure))
+                })?;
+        }
+        replies.push_forwarded(label, !is_write, write_gate.has_unanswered_write(replies));
+        Ok(inherited)
+    }
+
+    /// Returns a part of the last command of the reply queue.
+    #[inline(always)]
+    fn create_part(
+        &self,
+        request: &Request<'_>,
+        forward: &Forward,
+        inherited: Option<AdmissionResult>,
+        slot: u16,
+        encoded: Bytes,
+    ) -> Command<Part> {
+        let (batch, access) = (request.batch, forward.access);
+        let is_expiry = forward.write_target.is_some_and(|(_, kind)| kind == WriteKind::Expiry);
+        let backlog_time = batch.backlog.get_start_time();
+        let part = Part {
+            sequence: self.replies.get_next_sequence() - 1,
+            index: None,
+            request: encoded,
+            is_resp3: self.protocol == tierkv_commands::Protocol::Resp3,
+            drop_erased_writes: self.user.as_ref().is_some_and(|user| user.drop_erased_writes),
+            is_accepted: false,
+            load_deadline: backlog_time.filter(|_| !access.is_write()).and_then(|_| {
+                let read_timeout = self.worker.server.config.read_timeout.get();
+                batch.backlog.get_load_deadline(read_timeout, self.replies.last_load_failure)
+            }),
+            write: (access.is_write()).then(|| {
+                Box::new(WriteState {
+                    arrival: batch.arrival,
+                    was_overtaken: false,
+                    is_expiry,
+                    inherited,
+                })
+            }),
+            watch: forward.watch.clone().map(Box::new),
+        };
+        let start_time = if access.is_write() {
+            batch.start_time
+        } else {
+            self.router.get_read_start_time(batch)
+        };
+        let mut command = Command::new(slot, access, start_time, part);
+        command.backlog_time = backlog_time.unwrap_or(start_time);
+        command.client_timeout_us =
+            (self.router.read_timeout.filter(|_| access == Access::PlainRead))
+                .map(|timeout| timeout.as_micros().try_into().unwrap_or(u32::MAX));
+        command
+    }
+}
