@@ -80,7 +80,7 @@ a ratio of 1 there. Of the rest at 100,000 members, the largest part is the sear
 ## Hashes
 
 A hash without field expiry uses the same tree above 512 fields and 16 KiB, or above 64 KiB. That replaced the patch of one field in place. A hash
-with field expiry is still copied for each change, because removing its expired fields is neither incremental nor logged as an edit.
+with field expiry [followed later](#changes-to-large-values).
 
 | µs, direct port | Before | After |
 |---|---|---|
@@ -106,5 +106,31 @@ without its value. Reading the code found it; the random tests had no such small
 
 - Paging a wide hash at its first change made scattered single changes of 3,000 hashes 31% slower than 0.2.0, and raised an unrelated read's p99 from 7-10 ms to 25-29 ms (three runs on a busy machine).
   A hash is now paged at its second change before a flush.
-- With 60 changing windows of 100,000 members on a node of 1 GiB, only 13 to 29 writes a second succeeded, because each flush makes the next change log the whole value again. This is open.
+- With 60 changing windows of 100,000 members on a node of 1 GiB, only 13 to 29 writes a second succeeded, because each flush makes the next change log the whole value again. At that size it is still open.
 - A transaction of random choices with large negative counts ran for 31 s. The count is now limited, and counts as work.
+
+## Changes to large values
+
+`python3 -m benchmarks.commands.large_values`: one node of 4 GiB on one core of a busy machine, the direct port, and the stand-in at `s3` latency. Three alternating runs of 8 s, or 16 s for `zadd`.
+The later build had no link-time optimization. Costs are for each successful change, and include the node's idle work.
+
+| Workload | Change | CPU µs before | After | Log bytes before | After |
+|---|---|---|---|---|---|
+| `zadd --keys 60`, 1,000/s | Large dirty pages borrow from the row cache, and their logged copy does not make a flush due. Success rose from 4-29% to 100% | 2,644-16,820 | 169-179 | 405,000-2,631,000 | 15,100-19,300 |
+| `hsetex --rate 300` | Field expiry times are paged too, and an edit removes the expired fields | 1,971-2,202 | 208-226 | 370,000-531,000 | 1,647 |
+| `setbit`, 1 MB, 1,000/s | The string of the open batch is patched | 227-249 | 68-77 | 12 | 12 |
+
+Encoding pages for a log or a flush now yields; its gain was not measured by itself. `SETRANGE` and `APPEND` are logged as edits.
+
+Scattered `HSET`s (`hset --keys 3000 --members 1000`) took 96-110 µs just before these changes, against 85-91 µs in 0.2.0. The cause is unknown.
+We guessed at paging, and paged hashes below 256 KiB only at their second change before a commit. Two runs gave 110 and 125 µs against 126 and 129, which is within the noise, so that was not kept.
+
+Nearly all of the remaining bytes are the whole copy in each flush interval. Two layouts would remove it, and neither was built:
+
+| Layout | Gain | Cost |
+|---|---|---|
+| Logged edits whose base is in a run | At most half, because the flush still writes the value | Takeovers, replicas and repairs must read runs to replay a log, and no merge may expire a base whose TTL an edit has extended |
+| Edits in runs too | All of it | The same, and lookups, the SSD cache, damage, ingests and restores must handle chains of records |
+
+`ZADD` with a trim costs 1.1 times Valkey's CPU time at 20 members, and 2.1 times at 100,000. A profile of the latter has 14% in two searches, which reach random leaves of the member index,
+about 15% in other work on the trees, 9% in `memmove` and `memcmp`, and 7% in zeroing new pages. The mixed workload's profile has no function above 5%. Neither was improved.
