@@ -1,7 +1,7 @@
 # Writes timed out for minutes after an outage that filled the queues
 
 - ID: K13
-- State: fixed
+- State: partly fixed
 - Found by: the outage scenario on 40 nodes
 - Test: `writes_succeed_within_a_minute_after_an_outage_that_filled_the_queue` and the four tests after it in `crates/tierkv-server/tests/server/slow_stores.rs`, and `crates/tierkv-store/tests/store/slow_links.rs`
 
@@ -35,6 +35,13 @@ On a link that carries the queue in 40 s, no flush finished in 120 s, and the qu
 
 What exceeds the memtables must cross the link twice, as a log and as a table. So a drain within a minute needs up to 35 MB/s for each GB queued, and the CPU time to flush it.
 Letting the memtables take the whole queue was rejected: a successor would have to replay all of it.
+
+The first test later proved to depend on its seed: unrelated random draws made it fail, and so did 18 of 24 seeds, with errors up to 111 s after the outage.
+
+| Further change, cumulative | Seeds of 24 with an error after 60 s |
+|---|---|
+| Only full batches wait at `memtable_bytes`; the others at twice that. The backlog had left current writes no room until its flushes ended | 6 |
+| An outage of 5 s sets the upload limit to its minimum. After fast failures, 64 MiB of logs had started together and timed out | 1 (73 s; cause not traced) |
 
 ## Cost
 

@@ -35,7 +35,11 @@ impl Namespace {
     /// Returns `None` if `batch` must wait for a flush.
     pub(crate) fn create_offer(&self, batch: NextBatch) -> Option<Offer> {
         let compaction_debt = self.get_tree().ok()?.get_debt().min(1.0);
-        (!self.is_memtable_full()).then_some(Offer { namespace: self.id, batch, compaction_debt })
+        (!self.is_memtable_full(batch.is_full)).then_some(Offer {
+            namespace: self.id,
+            batch,
+            compaction_debt,
+        })
     }
 
     /// Makes `batch` visible, which a stream has committed together with `clock_ms`.

@@ -12,10 +12,13 @@ use crate::namespace::Namespace;
 
 impl Namespace {
     /// Returns whether commits must wait for a flush, which is then due or running.
-    pub(crate) fn is_memtable_full(&self) -> bool {
+    ///
+    /// Full batches come from a backlog, which would fill any limit at once. The others get more room, so
+    /// that current writes continue while the backlog's flushes take turns on a slow link.
+    pub(crate) fn is_memtable_full(&self, is_batch_full: bool) -> bool {
         let (config, pool) = (&self.engine.config, &self.engine.memtable_memory);
         let size = self.rows.measure_unflushed();
-        size.log_bytes >= config.memtable_bytes
+        size.log_bytes >= config.memtable_bytes.saturating_mul(if is_batch_full { 1 } else { 2 })
             || (size.batch_count > 0 && pool.get_used_bytes() >= pool.get_limit_bytes())
     }
 

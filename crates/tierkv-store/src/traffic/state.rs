@@ -300,6 +300,11 @@ impl TrafficState {
                 if request.method.is_read() {
                     self.breaker.record_failure(sent_at, now);
                 }
+                if request.is_bulk_upload()
+                    && let Some(since) = self.get_direction(request.method).unanswered_since
+                {
+                    self.in_flight.upload_limit.record_outage(now - since);
+                }
             }
         }
     }

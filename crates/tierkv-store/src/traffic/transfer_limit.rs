@@ -15,6 +15,8 @@ const INCREASE_SHARE: f64 = 0.4;
 const DECREASE_SHARE: f64 = 0.7;
 /// Bytes per second. A transfer at this rate, twice what timeouts assume, shows that the link is not saturated.
 const UNSATURATED_RATE: f64 = 8e6;
+/// A longer time without a reply leaves a backlog that can saturate the link.
+const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(5);
 
 /// A transfer that was answered or timed out.
 pub(super) struct FinishedTransfer {
@@ -39,6 +41,13 @@ pub(super) struct TransferLimit {
 impl TransferLimit {
     pub fn new() -> Self {
         Self { byte_count: u64::MAX, reduced_at: None, unsaturated_at: None, answered_at: None }
+    }
+
+    /// Makes the backlog of an outage start at the lowest limit, instead of all timing out together.
+    pub fn record_outage(&mut self, duration: Duration) {
+        if duration >= MIN_OUTAGE_DURATION {
+            self.byte_count = MIN_BYTES;
+        }
     }
 
     /// Returns whether `transfer` has reduced the limit.
