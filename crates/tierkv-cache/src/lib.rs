@@ -17,6 +17,7 @@ pub use ram::{
 };
 pub use ssd::{
     AccessKind, COLD_HEAT, DEAD_HEAT, DiskCache, DiskCacheConfig, DiskStatistics, DiskUsage,
-    FillSource, MAX_HEAT, READ_HEAT, RowLookup, RowRead, SLOW_READ_DURATION, SegmentFill,
-    SegmentHandle, SegmentHeat, SegmentState, SpaceUsage, UNREAD_HEAT, UNUSED_HEAT,
+    FillSource, FirstReadListener, MAX_HEAT, READ_HEAT, ReadOrigin, RowLookup, RowRead,
+    SLOW_READ_DURATION, SegmentFill, SegmentHandle, SegmentHeat, SegmentState, SpaceUsage,
+    UNREAD_HEAT, UNUSED_HEAT,
 };

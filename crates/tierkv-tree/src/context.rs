@@ -85,6 +85,7 @@ pub struct TreeContext {
     warm_up_memory: MemoryPool,
     warm_up_memory_queue: tokio::sync::Mutex<()>,
     pub(crate) deferred_heat_memory: MemoryPool,
+    pub(crate) reported_heat_memory: MemoryPool,
     pub(crate) warm_ups: WarmUpRegistry,
 }
 
@@ -100,6 +101,7 @@ impl TreeContext {
         Arc::new(Self {
             has_disk_cache: disk_cache.get_statistics().capacity_bytes > 0,
             warm_up_memory: MemoryPool::new(0),
+            reported_heat_memory: MemoryPool::new(compaction_memory.get_limit_bytes() / 8),
             deferred_heat_memory: MemoryPool::new(compaction_memory.get_limit_bytes() / 8),
             env,
             store,

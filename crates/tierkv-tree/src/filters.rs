@@ -68,7 +68,7 @@ impl Frames {
 }
 
 impl Tree {
-    /// Counts this version's positions when filter memory is divided. A standby never calls it.
+    /// Counts this version's positions when filter memory is divided.
     pub(crate) fn update_filter_demand(&self) {
         let mut counts = [PositionCounts::default(); 2];
         let mut older_bytes = self.get_record_bytes();

@@ -15,6 +15,7 @@
 mod barrier;
 mod batch_lookup;
 mod cache_fill;
+mod cached_lookup;
 mod compaction;
 mod context;
 mod damage;

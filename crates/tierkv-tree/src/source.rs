@@ -21,7 +21,7 @@ use crate::inherited_heat::DeferredHeat;
 use crate::log_checks::LogChecks;
 use crate::merged_heat::RunningMerges;
 use crate::suspects::Suspects;
-use crate::warm_up::WarmUpProgress;
+use crate::warm_up::{ReportedHeats, WarmUpProgress};
 
 /// The priority and deadline of store requests, and whether their metadata is worth caching.
 #[derive(Clone, Copy)]
@@ -72,6 +72,7 @@ pub(crate) struct Source {
     pub is_unpinned: AtomicBool,
     pub save_schedule: SaveSchedule,
     pub warm_up: Mutex<WarmUpProgress>,
+    pub reported_heats: ReportedHeats,
     pub deferred_heat: Mutex<DeferredHeat>,
     pub running_merges: RunningMerges,
 }
@@ -89,6 +90,7 @@ impl Source {
             is_unpinned: AtomicBool::new(false),
             save_schedule: SaveSchedule::default(),
             warm_up: Mutex::default(),
+            reported_heats: ReportedHeats::default(),
             deferred_heat: Mutex::default(),
             running_merges: RunningMerges::default(),
         }

@@ -40,7 +40,7 @@ impl Tree {
             let _permit = match access.kind {
                 AccessKind::Read => Some(self.acquire_store_permit(deadline).await?),
                 // The store has a separate queue for these.
-                AccessKind::Load | AccessKind::Overwrite => None,
+                AccessKind::Load | AccessKind::Overwrite | AccessKind::Peek => None,
             };
             // After a filter in RAM, a GET of the stored one would cost more than the block's.
             let has_passed = matches!(self.probe_segment(segment, key.position), Probe::Passed(_));

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tierkv_format::RecordRef;
 use tierkv_runtime::Env;
 use tierkv_runtime::instrument::record_probe;
 use tokio::sync::Semaphore;
@@ -13,7 +14,9 @@ use tokio::time::{Instant, timeout};
 
 use super::admission::Admission;
 use super::health::ReadCounts;
+use super::read_observer::{ReadObserver, ReadOrigin};
 use super::read_queue::{QueueKind, ReadQueue};
+use super::segment::SegmentKey;
 use super::statistics::Counts;
 use super::usage::Totals;
 use crate::directory::CacheDirectory;
@@ -56,6 +59,7 @@ pub(super) struct Device {
     pub directory: Arc<CacheDirectory>,
     pub counts: Arc<Counts>,
     pub admission: Admission,
+    pub read_observer: ReadObserver,
     /// One for each device.
     read_queues: Box<[Arc<ReadQueue>]>,
     capacity_bytes: AtomicUsize,
@@ -80,6 +84,7 @@ impl Device {
                 .map(|_| ReadQueue::new(env.clone(), counts.clone()))
                 .collect(),
             counts,
+            read_observer: ReadObserver::default(),
             admission: Admission::default(),
             capacity_bytes: capacity_bytes.into(),
             totals,
@@ -216,6 +221,12 @@ impl Device {
             faults.last_warning = Some(Instant::now());
             tracing::warn!(%error, "a cache disk operation failed; reads use the object store");
         }
+    }
+
+    #[inline]
+    pub fn record_client_read(&self, key: SegmentKey, record: RecordRef<'_>, origin: ReadOrigin) {
+        let capacity_bytes = self.capacity_bytes.load(Ordering::Relaxed);
+        self.read_observer.record_read(key, record, origin, capacity_bytes);
     }
 
     pub fn record_damage(&self) {

@@ -395,7 +395,12 @@ impl CacheFile {
         let mut answer = None;
         let visit = |ordinal, item: Item<'_>| {
             if let Some(found) = item.borrow_answer(key) {
-                self.levels.record_access(ordinal, item.get_encoded_length(), access);
+                self.levels.record_access(
+                    device,
+                    (ordinal, item.get_encoded_length()),
+                    access,
+                    found,
+                );
                 answer = Some(found.map_row(&mut convert_row));
             }
         };
@@ -447,7 +452,7 @@ impl CacheFile {
             None
         };
         let Some(answer) = answer else { return RowLookup::Miss };
-        self.levels.record_access(entry.ordinal, entry.get_item_bytes(), access);
+        self.levels.record_access(device, (entry.ordinal, entry.get_item_bytes()), access, answer);
         answer.map_row(convert_row)
     }
 

@@ -3,13 +3,16 @@
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
+use tierkv_format::RecordRef;
 
+use super::device::Device;
 use super::encoding::SavedLevels;
 use super::level::{
     AccessKind, Age, COLD_HEAT, DEAD_HEAT, LEVELS_PER_WORD, LevelBytes, LevelSet, PackedLevels,
 };
 use super::segment::SegmentKey;
 use super::usage::Totals;
+use super::{ReadOrigin, RowLookup};
 
 /// The levels are saved once this fraction of them has changed.
 const UNSAVED_DIVISOR: usize = 256;
@@ -100,8 +103,23 @@ impl FileLevels {
     }
 
     #[inline]
-    pub fn record_access(&self, ordinal: usize, item_bytes: usize, access: AccessKind) {
-        self.change_level(ordinal, item_bytes, true, |level| access.raise_level(level));
+    pub fn record_access(
+        &self,
+        device: &Device,
+        (ordinal, item_bytes): (usize, usize),
+        access: AccessKind,
+        answer: RowLookup<RecordRef<'_>>,
+    ) {
+        let mut origin = ReadOrigin::HotRow;
+        self.change_level(ordinal, item_bytes, true, |level| {
+            if level < COLD_HEAT {
+                origin = ReadOrigin::UnreadRow;
+            }
+            access.raise_level(level)
+        });
+        if let (AccessKind::Read, RowLookup::Hit(record)) = (access, answer) {
+            device.record_client_read(self.key, record, origin);
+        }
     }
 
     pub fn update_level(&self, ordinal: usize, item_bytes: usize, update: impl FnOnce(u8) -> u8) {
@@ -139,7 +157,7 @@ impl FileLevels {
         }
         self.add_bytes(&mut state, LevelBytes::for_level(level, item_bytes), 0);
         if new_level >= Some(COLD_HEAT) {
-            self.totals.record_fetch(item_bytes);
+            self.totals.record_fetch(self.key.namespace, item_bytes);
         }
     }
 

@@ -10,7 +10,9 @@ use super::item::{Item, encode_metadata};
 use super::segment::{PendingKey, SegmentKey, UnwrittenGuard};
 use super::selection::Selection;
 use super::write_buffer::WriteBuffer;
-use super::{AccessKind, COLD_HEAT, Components, DiskCache, FillSource, UNUSED_HEAT};
+use super::{
+    AccessKind, COLD_HEAT, Components, DiskCache, FillSource, READ_HEAT, ReadOrigin, UNUSED_HEAT,
+};
 
 /// The right to write the file of a new segment.
 pub struct SegmentFill<'a>(&'a WriteBuffer, UnwrittenGuard);
@@ -50,9 +52,18 @@ impl DiskCache {
         record: RecordRef<'_>,
         access: AccessKind,
     ) {
+        let key = SegmentKey { namespace, id };
         if let Some(level) = access.get_initial_level() {
-            self.insert_item(SegmentKey { namespace, id }, Item::Row(record), level);
+            self.insert_item(key, Item::Row(record), level);
         }
+        if let (AccessKind::Read, Some(storage)) = (access, self.get_storage()) {
+            storage.device.record_client_read(key, record, ReadOrigin::Store);
+        }
+    }
+
+    /// Caches a row that a client of the owner of `namespace` has read.
+    pub fn insert_standby_row(&self, namespace: NamespaceId, id: SegmentId, record: RecordRef<'_>) {
+        self.insert_item(SegmentKey { namespace, id }, Item::Row(record), READ_HEAT);
     }
 
     /// Records that the segment has no record at all at `position`, for any key.

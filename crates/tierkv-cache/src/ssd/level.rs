@@ -27,6 +27,8 @@ pub enum AccessKind {
     Load,
     /// For a write that replaces the row, so that a fetched version is not cached.
     Overwrite,
+    /// For a lookup that never reads the store. It changes no level.
+    Peek,
 }
 
 impl AccessKind {
@@ -35,7 +37,7 @@ impl AccessKind {
         match self {
             Self::Read => Some(COLD_HEAT),
             Self::Load => Some(UNREAD_HEAT),
-            Self::Overwrite => None,
+            Self::Overwrite | Self::Peek => None,
         }
     }
 
@@ -47,6 +49,7 @@ impl AccessKind {
             Self::Read if LevelSet::UNREAD.contains(level) => READ_HEAT + 1,
             Self::Read => MAX_HEAT.min(level.max(COLD_HEAT) + 1),
             Self::Load | Self::Overwrite => level.max(UNREAD_HEAT),
+            Self::Peek => level,
         }
     }
 }

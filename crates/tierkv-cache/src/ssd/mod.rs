@@ -24,8 +24,10 @@ mod page_index;
 mod pages;
 mod policy;
 mod read_dispatcher;
+mod read_observer;
 mod read_queue;
 mod remover;
+mod reuse_sampler;
 mod rewrite;
 mod rewrite_space;
 mod row_heats;
@@ -56,6 +58,7 @@ pub use self::inserts::SegmentFill;
 pub use self::level::{
     AccessKind, COLD_HEAT, DEAD_HEAT, MAX_HEAT, READ_HEAT, UNREAD_HEAT, UNUSED_HEAT,
 };
+pub use self::read_observer::{FirstReadListener, ReadOrigin};
 pub use self::read_queue::SLOW_READ_DURATION;
 use self::remover::Remover;
 pub use self::row_read::{RowLookup, RowRead, SegmentHandle};

@@ -35,6 +35,10 @@ const MAX_COLD_PERMILLE: usize = 80;
 const MAX_COLD_PERMILLE_WITHOUT_MISSES: usize = 30;
 /// Standby rows yield before they and the retained rows of the owned namespaces exceed this.
 const MAX_RETAINED_PERMILLE: usize = 900;
+/// Standbys keep this much against the owned rows that are no longer read, if those that are read
+/// repeatedly fit `MAX_OWNED_HOT_PERMILLE`. The rest is for the owner's metadata, garbage and unread rows.
+const STANDBY_SHARE_PERMILLE: usize = 500;
+pub(super) const MAX_OWNED_HOT_PERMILLE: usize = 410;
 /// A standby keeps this much metadata even in a full cache.
 const STANDBY_METADATA_PERMILLE: usize = 40;
 /// Unused rows are admitted until the cache is this full, or this full apart from dead rows.
@@ -44,6 +48,8 @@ const LIVE_UNUSED_LIMIT_PERMILLE: usize = 800;
 const MAX_WRITE_PERMILLE: usize = 500;
 /// A rewrite of a standby's file drops at least this fraction of it, on average.
 const STANDBY_EVICTION_DIVISOR: usize = 8;
+/// The same where the alternative is to drop its hot rows.
+const FULL_STANDBY_EVICTION_DIVISOR: usize = 32;
 
 /// What eviction drops.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -108,12 +114,12 @@ impl DiskUsage {
             self.owned.count_bytes(LevelSet::UNREAD).min(2 * self.get_generation_bytes());
         (self.get_share(MAX_RETAINED_PERMILLE))
             .saturating_sub(self.owned.get_retained_bytes() + unread_bytes)
+            .max(if self.has_standby_share { self.get_share(STANDBY_SHARE_PERMILLE) } else { 0 })
     }
 
-    /// Returns the room for hot rows that displace no row that the owner has read.
+    /// Returns the room for hot rows that displace no hot row.
     pub fn get_warmup_bytes(&self, is_standby: bool) -> usize {
-        let standby_bytes =
-            self.standby.file_bytes.saturating_sub(self.standby.get_garbage_bytes());
+        let standby_bytes = self.standby.get_retained_bytes();
         self.get_standby_limit().saturating_sub(if is_standby { standby_bytes } else { 0 })
     }
 
@@ -207,9 +213,14 @@ impl DiskUsage {
         let standby = &self.standby;
         let is_excessive = standby.file_bytes > self.get_standby_limit();
         let max_level = if is_excessive { MAX_HEAT } else { UNUSED_HEAT };
-        let levels = (UNUSED_HEAT..=max_level).map(LevelSet::up_to).find(|levels| {
-            standby.count_bytes(*levels) > standby.file_bytes / STANDBY_EVICTION_DIVISOR
-        });
+        let is_sufficient = |level: &u8| {
+            let divisor = match is_excessive && *level < COLD_HEAT {
+                true => FULL_STANDBY_EVICTION_DIVISOR,
+                false => STANDBY_EVICTION_DIVISOR,
+            };
+            standby.count_bytes(LevelSet::up_to(*level)) > standby.file_bytes / divisor
+        };
+        let levels = (UNUSED_HEAT..=max_level).find(is_sufficient).map(LevelSet::up_to);
         let has_excess_metadata =
             is_excessive && standby.file_bytes > self.get_share(STANDBY_METADATA_PERMILLE);
         (levels.is_some() || has_excess_metadata).then_some(Target { is_standby: true, levels })

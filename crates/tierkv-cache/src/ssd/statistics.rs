@@ -13,6 +13,8 @@ define_statistics! {
         used_bytes: usize => Gauge,
         /// The part of `used_bytes` that belongs to namespaces that this node does not own.
         standby_bytes: usize => Gauge,
+        /// 1 while the hot rows of owned namespaces are known to leave half of the cache to standbys.
+        has_standby_share: u8 => Gauge,
         /// Rows of owned namespaces that have a newer version.
         dead_row_bytes: usize => Gauge,
         /// Rows of owned namespaces that only fill spare space.
@@ -96,6 +98,7 @@ impl DiskStatistics {
             capacity_bytes: device.get_limit_bytes(),
             used_bytes: usage.get_used_bytes() - usage.reserved_bytes,
             standby_bytes: usage.standby.file_bytes,
+            has_standby_share: usage.has_standby_share.into(),
             dead_row_bytes: get_level_bytes(DEAD_HEAT),
             unused_row_bytes: get_level_bytes(UNUSED_HEAT),
             unread_row_bytes: usage.owned.count_bytes(LevelSet::UNREAD),

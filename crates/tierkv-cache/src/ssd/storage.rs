@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -55,7 +56,8 @@ impl Storage {
     }
 
     pub fn get_usage(&self) -> DiskUsage {
-        self.totals.get_usage(self.device.get_capacity_bytes())
+        let has_standby_share = self.device.read_observer.has_standby_share();
+        DiskUsage { has_standby_share, ..self.totals.get_usage(self.device.get_capacity_bytes()) }
     }
 
     pub async fn list_directory(&self) -> io::Result<()> {
@@ -70,6 +72,9 @@ impl Storage {
             let _ = self.open_all_files().await;
         }
         loop {
+            let ram_bytes =
+                self.row_cache.as_ref().map_or(0, |cache| cache.get_statistics().used_bytes);
+            self.device.read_observer.ram_bytes.store(ram_bytes, Relaxed);
             sleep(SAVE_INTERVAL).await;
             for key in self.totals.take_unsaved_segments() {
                 if let Some(segment) = self.catalog.find_segment(key)

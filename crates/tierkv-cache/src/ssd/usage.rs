@@ -25,6 +25,8 @@ pub struct DiskUsage {
     pub capacity_bytes: usize,
     pub owned: SpaceUsage,
     pub standby: SpaceUsage,
+    /// The owned rows that are read repeatedly are known to fit beside the standbys' share.
+    pub has_standby_share: bool,
     /// Files of replaced segments, which are about to be deleted.
     pub retired_bytes: usize,
     /// Space that is held for writes in progress.
@@ -159,8 +161,12 @@ impl Totals {
         state.usage.first_read_bytes += newly_read_bytes;
     }
 
-    pub fn record_fetch(&self, byte_count: usize) {
-        let usage = &mut self.state.lock().usage;
+    /// The rows that a standby receives do not age those of the owned namespaces.
+    pub fn record_fetch(&self, namespace: NamespaceId, byte_count: usize) {
+        let State { namespaces, usage, .. } = &mut *self.state.lock();
+        if namespaces.get(&namespace).is_some_and(|(_, is_standby)| *is_standby) {
+            return;
+        }
         usage.newly_read_bytes += byte_count;
         usage.fetched_bytes += byte_count;
         usage.generation_fetched_bytes += byte_count;

@@ -1,6 +1,7 @@
 //! Fills the SSD cache from the store in the background. See `docs/design/storage.md`.
 
 mod loader;
+mod mirror;
 mod pass;
 mod prefix;
 mod space;
@@ -17,6 +18,7 @@ use tierkv_runtime::TaskClass;
 use tokio::time::Instant;
 
 pub(crate) use self::loader::WarmMarker;
+pub(crate) use self::mirror::ReportedHeats;
 use self::pass::Pass;
 pub use self::prefix::WarmedRange;
 use self::space::Registration;
@@ -58,6 +60,9 @@ pub(crate) struct WarmUpProgress {
     loaded_segments: [BTreeSet<SegmentId>; 4],
     /// Some segment has [`WarmMarker::Standby`].
     has_standby_rows: bool,
+    has_room_for_copy: bool,
+    /// The versions that the batches up to this one replace are marked as dead on a standby.
+    marked_batch: u64,
     /// By the ID of the heat summary.
     sweeps: BTreeMap<SegmentId, SweepProgress>,
     /// A standby's sweeps download nothing, and an owner repeats none, before this time.

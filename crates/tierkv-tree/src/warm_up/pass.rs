@@ -1,15 +1,17 @@
 //! One step of a warm-up: loads the segments that are new to the SSD, and then sweeps the others.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures::FutureExt;
 use tierkv_cache::{COLD_HEAT, DEAD_HEAT, READ_HEAT, UNREAD_HEAT, UNUSED_HEAT};
-use tierkv_format::{Position, RecordRef};
+use tierkv_format::{Position, RecordRef, SegmentInfo};
+use tierkv_runtime::instrument::record_probe;
 use tokio::time::Instant;
 
 use super::loader::{Stage, Target, WarmMarker};
-use super::space::Plan;
+use super::space::{Plan, Registration};
 use super::sweep::Sweep;
 use super::{STEP_DURATION, WarmUpOutcome, WarmUpRole};
 use crate::error::{ReadError, catch_damage};
@@ -26,6 +28,8 @@ pub(super) struct Pass {
     role: WarmUpRole,
     plan: Plan,
     deadline: Instant,
+    /// Set if the owner reports the heat of the new segments.
+    report_deadline: Option<Instant>,
     recent_run_count: usize,
     sparse_run_count: usize,
     heat_reader: HeatReader,
@@ -34,17 +38,23 @@ pub(super) struct Pass {
 }
 
 impl Pass {
-    pub async fn run(tree: Arc<Tree>, role: WarmUpRole) -> Result<WarmUpOutcome, ReadError> {
-        let (registration, context) = (tree.register_demand(role), tree.source.context.clone());
-        let _token = context.warm_ups.start_step(role);
+    async fn start(
+        tree: Arc<Tree>,
+        registration: &Registration,
+        report_deadline: Option<Instant>,
+    ) -> Result<Arc<Self>, ReadError> {
         // Damage to an index is reported, and must not keep the other parts cold.
         catch_damage(tree.load_indexes(Access::WARM_UP).await)?;
-        context.disk_cache.flush().await;
-        let plan = context.create_plan(&registration);
+        let (role, plan) = (registration.role, tree.source.context.create_plan(registration));
+        tree.source.warm_up.lock().has_room_for_copy = !plan.is_partial;
+        if role == WarmUpRole::Standby && !plan.is_partial {
+            tree.update_filter_demand();
+        }
         let sparse_bytes = tree.get_record_bytes() / SPARSE_TREE_DIVISOR;
         let recent_bytes = sparse_bytes.max(plan.recent_bytes);
-        let pass = Arc::new(Self {
+        Ok(Arc::new(Self {
             role,
+            report_deadline,
             plan,
             deadline: Instant::now() + STEP_DURATION,
             recent_run_count: count_newest_runs(&tree, recent_bytes),
@@ -52,7 +62,25 @@ impl Pass {
             heat_reader: HeatReader::default(),
             fetched_bytes: AtomicU64::new(0),
             tree,
-        });
+        }))
+    }
+
+    /// Returns whether it ran out of time.
+    pub async fn run_without_sweeps(
+        tree: Arc<Tree>,
+        report_deadline: Instant,
+    ) -> Result<bool, ReadError> {
+        let registration = tree.register_demand(WarmUpRole::Standby);
+        let pass = Self::start(tree, &registration, Some(report_deadline)).await?;
+        Ok(!pass.plan.is_partial && !pass.load_new_segments().await? && !pass.has_time())
+    }
+
+    pub async fn run(tree: Arc<Tree>, role: WarmUpRole) -> Result<WarmUpOutcome, ReadError> {
+        let (registration, context) = (tree.register_demand(role), tree.source.context.clone());
+        let _token = context.warm_ups.start_step(role);
+        context.disk_cache.flush().await;
+        let pass = Self::start(tree, &registration, None).await?;
+        let plan = pass.plan;
         let has_all_segments = pass.load_new_segments().await?;
         if plan.is_partial {
             pass.pause_sweeps(pass.fetched_bytes.load(Ordering::Relaxed));
@@ -91,7 +119,9 @@ impl Pass {
         let loading_bytes =
             if self.is_standby() { context.warm_ups.standby_loads.get_used_bytes() } else { 0 };
         context.disk_cache.get_warmup_bytes(namespace) > loading_bytes as u64
-            && (self.plan.includes_all_rows || (hot_bytes as u64) < self.plan.budget_bytes)
+            && (self.plan.includes_all_rows
+                // `hot_bytes` includes the files that the new segments replace.
+                || self.report_deadline.is_some() || (hot_bytes as u64) < self.plan.budget_bytes)
     }
 
     /// Returns whether no segment remains.
@@ -132,21 +162,29 @@ impl Pass {
                     .await?;
             }
         }
+        if is_complete {
+            source.warm_up.lock().marked_batch =
+                self.tree.runs.first().map_or(0, |run| run.last_batch);
+        }
         Ok(is_complete)
     }
 
-    /// A standby keeps filters and indexes on the SSD only.
+    /// A partial standby keeps filters and indexes on the SSD only.
     async fn load_metadata(self: Arc<Self>, target: Target) -> Result<(), ReadError> {
-        if !self.is_standby() {
+        let fills_ram = !(self.is_standby() && self.plan.is_partial);
+        if fills_ram {
             self.tree.register_filter_demand();
         }
-        self.tree.source.warm_metadata(&target.segment, !self.is_standby()).await
+        self.tree.source.warm_metadata(&target.segment, fills_ram).await
     }
 
     async fn load_hot_rows(self: Arc<Self>, target: Target) -> Result<(), ReadError> {
         let (Target { run_index, segment }, tree, source) = (target, &self.tree, &self.tree.source);
         if let Some(marker) = source.read_marker(segment.id).await {
             source.warm_up.lock().has_standby_rows |= marker == WarmMarker::Standby;
+            return Ok(());
+        }
+        if self.load_reported_rows(run_index, &segment).await? {
             return Ok(());
         }
         let positions = segment.get_positions();
@@ -182,6 +220,30 @@ impl Pass {
                 .for_each(|id| _ = progress.sweeps.remove(id));
         }
         Ok(())
+    }
+
+    /// Returns false if the owner has not reported the heat of `segment`.
+    async fn load_reported_rows(
+        &self,
+        run_index: usize,
+        segment: &Arc<SegmentInfo>,
+    ) -> Result<bool, ReadError> {
+        let (tree, source) = (&self.tree, &self.tree.source);
+        let Some(deadline) = self.report_deadline else { return Ok(false) };
+        let Some(rows) = source.reported_heats.wait_for_report(segment.id, deadline).await else {
+            return Ok(false);
+        };
+        record_probe("tree.reported_rows_loaded");
+        let mut is_needed =
+            |positions: &RangeInclusive<_>| !rows.get_heats(positions.clone()).is_empty();
+        let mut get_heat = |record: RecordRef<'_>| rows.get(record.get_position());
+        source.load_rows(segment, &mut is_needed, &mut get_heat).await?;
+        source.mark_as_warm(segment.id, WarmMarker::Standby);
+        source.reported_heats.remove_report(segment.id);
+        if tree.runs[run_index].last_batch > source.warm_up.lock().marked_batch {
+            tree.mark_older_versions(run_index, &rows).await;
+        }
+        Ok(true)
     }
 
     /// Charges a standby's download of `byte_count` bytes against its next sweep.

@@ -39,6 +39,8 @@ struct FilterReads {
 pub(super) struct SweepProgress {
     next_section_index: usize,
     is_finished: bool,
+    /// The summary lacks the rows that have become hot since its first sweep.
+    is_repeated: bool,
     /// The highest heat of the missing rows that it did not download.
     max_missing_heat: u8,
 }
@@ -97,7 +99,7 @@ impl<'a> Sweep<'a> {
             if progress.is_finished
                 && choose_min_heat().is_some_and(|heat| heat <= progress.max_missing_heat)
             {
-                progress = SweepProgress::default();
+                progress = SweepProgress { is_repeated: true, ..SweepProgress::default() };
             }
             while !progress.is_finished {
                 if !may_continue() {
@@ -142,7 +144,7 @@ impl<'a> Sweep<'a> {
         }
         let targets = self.tree.list_targets(&window).await?;
         for target in &targets {
-            self.correct_levels(target, &window, &mut rows).await?;
+            self.correct_levels(target, &window, &mut rows, progress.is_repeated).await?;
         }
         let missing_rows = rows.iter().filter(|row| row.state == RowState::Missing);
         let skipped_heats = missing_rows.map(|row| row.heat).filter(|heat| *heat < min_heat);
@@ -169,13 +171,13 @@ impl<'a> Sweep<'a> {
         target: &Target,
         window: &RangeInclusive<Position>,
         rows: &mut [HotRow],
+        is_repeated: bool,
     ) -> Result<(), ReadError> {
         let (source, id) = (&self.tree.source, target.segment.id);
         let (disk_cache, window) =
             (&source.context.disk_cache, intersect(window, &self.get_positions(target)));
         let cached_rows = source.list_cached_heats(id).await?;
         let (mut positions, mut changes) = (Vec::new(), Vec::new());
-        // Only an owner or a successor has the filters in RAM.
         let checks_hot_rows = !self.is_standby && source.warm_up.lock().has_standby_rows;
         for (position, heat) in cached_rows {
             if !window.contains(&position) {
@@ -194,7 +196,7 @@ impl<'a> Sweep<'a> {
                     };
                     rows[index].visit_version(position, state, heat, self.is_standby)
                 }
-                None if self.is_standby => heat.min(UNREAD_HEAT),
+                None if self.is_standby && !is_repeated => heat.min(UNREAD_HEAT),
                 None => heat,
             };
             if new_heat != heat {

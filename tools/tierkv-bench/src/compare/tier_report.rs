@@ -29,6 +29,8 @@ pub struct PhaseResult {
     store_reads_per_present_row: f64,
     /// `store_reads_per_present_row` as a multiple of the ideal cache's, unless that misses nothing.
     ideal_miss_ratio: Option<f64>,
+    /// The share of sampled reads that the owner's caches answered and the standby's could not.
+    standby_miss_share: Option<f64>,
     ssd_written_bytes_per_node_and_day: f64,
     /// After a restart: all downloads since then, as a multiple of the stored tables.
     pub download_ratio: Option<f64>,
@@ -60,8 +62,11 @@ impl PhaseResult {
             - usage.get_counter("tree.non_read_fetches_total");
         let miss_share = store_read_count / (counts.reads - counts.absent_reads) as f64;
         let node_days = usage.server_cores.len() as f64 * trial.run.total.duration_s / 86_400.0;
+        let sample_count = usage.get_counter("engine.standby_sampled_reads_total");
         let latency = trial.run.total.fetch_latency;
         Self {
+            standby_miss_share: (sample_count > 0.0)
+                .then(|| usage.get_counter("engine.standby_sampled_misses_total") / sample_count),
             system: system.label.clone(),
             phase,
             slow_fetch_share: (counts.fetches - counts.fetches_within_5ms) as f64
@@ -121,7 +126,7 @@ impl fmt::Display for TierReport {
         writeln!(
             output,
             "system       phase      fetches  over 5 ms  wait for store  reads that miss  to ideal  \
-             fetch p99 ms  errors  SSD GB/day  downloads"
+             standby misses  fetch p99 ms  errors  SSD GB/day  downloads"
         )?;
         let format_ratio =
             |ratio: Option<f64>| ratio.map_or("-".into(), |ratio| format!("{ratio:.2}x"));
@@ -129,7 +134,7 @@ impl fmt::Display for TierReport {
             let total = &result.trial.run.total;
             writeln!(
                 output,
-                "{:12} {:10} {:7} {:9.3}% {:14.3}% {:15.4}% {:>9} {:13.2} {:7} {:11.0} {:>10}",
+                "{:12} {:10} {:7} {:9.3}% {:14.3}% {:15.4}% {:>9} {:>15} {:13.2} {:7} {:11.0} {:>10}",
                 result.system,
                 result.phase,
                 total.counts.fetches,
@@ -137,6 +142,9 @@ impl fmt::Display for TierReport {
                 result.store_reads_per_fetch.min(1.0) * 100.0,
                 result.store_reads_per_present_row * 100.0,
                 format_ratio(result.ideal_miss_ratio),
+                result
+                    .standby_miss_share
+                    .map_or("-".into(), |share| format!("{:.4}%", share * 100.0)),
                 total.fetch_latency.p99_ms,
                 total
                     .counts

@@ -53,6 +53,10 @@ pub struct TierArgs {
     /// Size of each node's SSD cache. The data and the RAM cache follow from it
     #[arg(long, value_name = "SIZE", default_value = "200MiB")]
     ssd_size: ByteSize,
+    /// Multiply the SSD caches by this, with the same data. At 2, they are 3 times the hot rows, and
+    /// hold the standbys' copies
+    #[arg(long, value_name = "FACTOR", default_value_t = 1.0)]
+    ssd_scale: f64,
     /// Strings are written by SET, and hashes of 8 fields by HSET
     #[arg(long, value_enum, default_value = "string")]
     row_type: RowType,
@@ -146,7 +150,7 @@ impl TierArgs {
     }
 
     fn compute_ideal_miss_share(&self, table: &TableSpec) -> f64 {
-        let cached_count = self.get_cached_row_count(table) as u32;
+        let cached_count = (self.get_cached_row_count(table) * self.ssd_scale) as u32;
         let weights = (1..=table.hot_row_count).map(|rank| f64::from(rank).powf(-table.skew));
         let total_weight: f64 = weights.clone().sum();
         let reads_per_period = self.get_total_rate(self.read_rate)
@@ -261,7 +265,8 @@ impl TierArgs {
         let (workload, backfill_rows) = self.create_workload();
         let backfill_count = self.get_cached_row_count(&workload.tables[0]) * self.backfill_size;
         let row_bytes = workload.tables[0].get_row_bytes() as usize;
-        let (sizes, mut system) = (CacheMode::Reference.get_sizes(&workload), system.clone());
+        let (mut sizes, mut system) = (CacheMode::Reference.get_sizes(&workload), system.clone());
+        sizes.disk_bytes *= self.ssd_scale;
         let create_flag =
             |stall: Duration| format!("--disk-stall-on-signal={}ms", stall.as_millis());
         system.flags.extend(self.disk_stall.map(create_flag));
@@ -395,6 +400,7 @@ fn compute_download_ratio(statuses: &[Value]) -> Option<f64> {
 pub fn run_tier_scenario(args: &TierArgs) -> anyhow::Result<()> {
     ensure!(!args.duration.is_zero(), "--duration must be positive");
     ensure!((0.0..=100.0).contains(&args.backfill_size), "--backfill-size must be from 0 to 100");
+    ensure!((0.1..=100.0).contains(&args.ssd_scale), "--ssd-scale must be from 0.1 to 100");
     if let Some(stall) = args.disk_stall {
         ensure!(stall <= args.duration / 2, "--disk-stall must be at most half of --duration");
         ensure!(
