@@ -43,6 +43,7 @@ mod settings;
 mod shared_reads;
 mod snapshot;
 mod snapshots;
+mod standby;
 mod statistics;
 mod store_retries;
 mod stored_snapshot;

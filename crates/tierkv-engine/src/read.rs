@@ -58,6 +58,7 @@ impl Namespace {
         key: Key<'_>,
         now_ms: u64,
     ) -> Option<Option<RecordRef<'a>>> {
+        self.sample_read(key, now_ms);
         if self.may_have_overdue_write(key, now_ms) {
             return None;
         }
@@ -79,8 +80,10 @@ impl Namespace {
         let snapshot = self.index.read(guard);
         // A write in `snapshot` may have found one of the keys expired after `now_ms`.
         let now_ms = now_ms.max(self.get_observed_time_ms());
-        let records: Option<_> =
-            keys.map(|key| self.find_live_record(snapshot, key, now_ms)).collect();
+        let records: Option<_> = keys
+            .inspect(|key| self.sample_read(*key, now_ms))
+            .map(|key| self.find_live_record(snapshot, key, now_ms))
+            .collect();
         records.filter(|_| snapshot.has_current_generation() && self.is_serving())
     }
 

@@ -76,6 +76,10 @@ replica_samples_total,
 replica_mismatches_total,
 /// Takeovers that continued with the rows of a replica.
 replica_promotions_total,
+        /// Sampled reads of other nodes' clients that this node's replicas looked up.
+        standby_sampled_reads_total,
+        /// The part of `standby_sampled_reads_total` that needed the object store here, but not on the owner.
+        standby_sampled_misses_total,
     }
 }
 

@@ -70,6 +70,7 @@ pub(crate) struct Source {
     pub withdrawal_count: AtomicU64,
     /// Another node owns the namespace, and may delete any object.
     pub is_unpinned: AtomicBool,
+    pub is_replica: AtomicBool,
     pub save_schedule: SaveSchedule,
     pub warm_up: Mutex<WarmUpProgress>,
     pub reported_heats: ReportedHeats,
@@ -88,6 +89,7 @@ impl Source {
             context,
             namespace,
             is_unpinned: AtomicBool::new(false),
+            is_replica: AtomicBool::new(false),
             save_schedule: SaveSchedule::default(),
             warm_up: Mutex::default(),
             reported_heats: ReportedHeats::default(),

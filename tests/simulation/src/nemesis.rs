@@ -70,6 +70,8 @@ pub enum FaultKind {
     /// Every node crashes with its disk, and an outside write replaces a head.
     OverwrittenHead,
     DiskErrors,
+    /// No operation of a disk completes for up to 12 s, which exceeds the cache's timeouts.
+    DiskStall,
     ClockJump,
     ClockFreeze,
     /// Most or all wall clocks jump by the same amount, and all nodes may crash meanwhile.
@@ -188,6 +190,7 @@ impl Injection {
             RepeatedDamagedDownloads => {
                 self.send_wrong_replies(Fault::RepeatedFlipDownload, index).await
             }
+            DiskStall => self.stall_disk(index).await,
             DiskErrors => self.degrade_disk(index).await,
             CorrelatedClockJump => self.shift_many_clocks().await,
             StoreClockJump => self.shift_store_clock().await,

@@ -41,6 +41,7 @@ struct Shared {
     random: SeededRandom,
     faults: Mutex<DiskFaults>,
     files: Mutex<BTreeMap<String, Content>>,
+    stall_end: Mutex<Option<Instant>>,
     busy_until: Mutex<Option<Instant>>,
     write_clock: BusyClock,
     lock_identity: AtomicU64,
@@ -64,6 +65,10 @@ impl Shared {
     }
 
     async fn begin_operation(&self) -> io::Result<DiskFaults> {
+        let stall_end = *self.stall_end.lock();
+        if let Some(end) = stall_end.filter(|end| Instant::now() < *end) {
+            tokio::time::sleep_until(end).await;
+        }
         let faults = *self.faults.lock();
         if !faults.service_time.is_zero() {
             let end = {
@@ -95,10 +100,16 @@ impl MemoryDisk {
             random,
             faults: Mutex::default(),
             files: Mutex::default(),
+            stall_end: Mutex::default(),
             busy_until: Mutex::default(),
             write_clock: BusyClock::default(),
             lock_holder: Mutex::default(),
         })))
+    }
+
+    /// Operations that start within `duration` continue together after it.
+    pub fn start_stall(&self, duration: Duration) {
+        *self.0.stall_end.lock() = Some(Instant::now() + duration);
     }
 
     pub fn set_faults(&self, faults: DiskFaults) {

@@ -52,7 +52,10 @@ impl Standby {
     async fn update_copy(&mut self, ownership: &Ownership) -> Result<(), EngineError> {
         if self.is_check_due {
             let tree_digest = request_tree_digest(ownership, self.namespace).await;
-            if tree_digest.is_none() || tree_digest != self.tree_digest {
+            if tree_digest.is_none()
+                || tree_digest != self.tree_digest
+                || self.cache.needs_refresh()
+            {
                 self.cache.refresh_tree().await?;
                 (self.tree_digest, self.outcome) = (tree_digest, WarmUpOutcome::Deferred);
             }

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use tierkv_format::erase_index::parse_erase_key;
 use tierkv_format::key::is_request;
 use tierkv_format::{LogEntry, Manifest, Record, TreeManifest};
+use tierkv_runtime::Reservation;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_tree::{LogContent, Tree};
 use tokio::sync::mpsc;
@@ -18,6 +19,7 @@ use super::promotion::PromotedRows;
 use super::queue::SubscriptionSender;
 use crate::engine::Engine;
 use crate::rows::RowState;
+use crate::standby::{HeatReport, ReportReceiver};
 
 /// A tree is adopted after this time even if it is not warm. The owner deletes the objects of the
 /// previous one after `gc_grace`.
@@ -29,6 +31,7 @@ type ResetReason = &'static str;
 pub(super) struct Follower {
     engine: Arc<Engine>,
     replica: Arc<Replica>,
+    report_receiver: Arc<ReportReceiver>,
     sender: SubscriptionSender,
     last_omitted_batch: u64,
     /// `None` until a tree holds `last_omitted_batch`.
@@ -56,6 +59,7 @@ impl Follower {
         commands: mpsc::UnboundedReceiver<Command>,
     ) -> Self {
         Self {
+            report_receiver: ReportReceiver::new(engine.clone(), replica.namespace),
             engine,
             replica,
             sender,
@@ -90,9 +94,12 @@ impl Follower {
                 command = self.commands.recv() => command,
             };
             match command {
-                Some(Command::Message(body, _reservation)) => self.handle_message(body).await?,
+                Some(Command::Message(body, reservation)) => {
+                    self.handle_message(body, reservation).await?
+                }
                 Some(Command::AdoptTree(version)) => self.adopt_tree(version).await,
                 Some(Command::Purge(sender)) => {
+                    self.latest_tree.iter().for_each(|latest| latest.tree.clear_reported_heats());
                     self.adopt_latest_tree().await;
                     if let Some(rows) = &self.rows {
                         rows.remove_dead_rows(self.clock_ms).await;
@@ -110,9 +117,23 @@ impl Follower {
         }
     }
 
-    async fn handle_message(&mut self, body: FeedBody) -> Result<(), ResetReason> {
+    async fn handle_message(
+        &mut self,
+        body: FeedBody,
+        reservation: Reservation,
+    ) -> Result<(), ResetReason> {
         match body {
             FeedBody::State(state) => self.apply_state(state).await,
+            FeedBody::Reads(report) => {
+                self.report_receiver.handle_reads(&self.replica, report, reservation);
+                Ok(())
+            }
+            FeedBody::Heats(HeatReport { segment, positions, heats }) => {
+                if let Some(latest) = &self.latest_tree {
+                    latest.tree.add_reported_heats(segment, &positions, &heats);
+                }
+                Ok(())
+            }
             _ => Err("the owner sent an unexpected message"),
         }
     }
@@ -142,9 +163,6 @@ impl Follower {
             self.compare_samples(&rows, &state)?;
         }
         self.announce_state();
-        if has_manifest && self.adoption_deadline.is_some() {
-            self.engine.replicas.tree_received.notify_one();
-        }
         Ok(())
     }
 
@@ -249,6 +267,7 @@ impl Follower {
         self.replica.state.send_replace(ReplicaState {
             rows: self.rows.clone(),
             next_tree,
+            adopted_sequence: self.adopted_sequence,
             sequence: self.latest_tree.as_ref().map_or(0, |latest| latest.sequence),
             visible_batch: self.visible_batch,
         });

@@ -40,6 +40,8 @@ pub(super) struct ReplicaState {
     pub rows: Option<Arc<RowState>>,
     /// The owner's latest tree, unless `rows` uses it.
     pub next_tree: Option<TreeVersion>,
+    /// The number of the manifest whose tree `rows` uses.
+    pub adopted_sequence: u64,
     /// The number of the owner's latest manifest.
     pub sequence: u64,
     pub visible_batch: u64,
@@ -73,8 +75,24 @@ impl Replica {
 
     /// Lets lookups use `version`, because its hot rows are cached. Until then the rows that it has
     /// gained stay in RAM.
-    pub fn adopt_tree(&self, version: TreeVersion) {
+    pub(crate) async fn adopt_tree(&self, version: TreeVersion) {
+        let (sequence, mut states) = (version.sequence, self.state.subscribe());
         let _ = self.commands.send(Command::AdoptTree(version));
+        self.run_until_closed(states.wait_for(|state| state.adopted_sequence >= sequence)).await;
+    }
+
+    pub(crate) async fn wait_for_next_tree(&self) {
+        let _ = self.state.subscribe().wait_for(|state| state.next_tree.is_some()).await;
+    }
+
+    pub(crate) async fn run_until_closed<F: Future>(&self, future: F) -> Option<F::Output> {
+        self.closed.run_until_cancelled(future).await
+    }
+
+    /// Returns whether it has started, and has received the owner's manifest `sequence`.
+    pub(crate) fn has_manifest(&self, sequence: u64) -> bool {
+        let state = self.state.borrow();
+        state.rows.is_some() && state.sequence >= sequence
     }
 
     /// Returns the last applied batch, once the replica has started.
@@ -111,7 +129,7 @@ impl Replica {
         receiver.await.ok()
     }
 
-    pub(super) fn is_closed(&self) -> bool {
+    pub(crate) fn is_closed(&self) -> bool {
         self.closed.is_cancelled()
     }
 

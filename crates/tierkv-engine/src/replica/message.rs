@@ -4,6 +4,8 @@ use bytes::Bytes;
 use tierkv_format::TreeManifest;
 use tierkv_format::stream::{DirectoryEntry, StreamLogInfo};
 
+use crate::standby::{HeatReport, ReadReport};
+
 /// Without a body, it is a heartbeat.
 #[derive(Clone, PartialEq, prost::Message)]
 #[prost(skip_debug)]
@@ -13,7 +15,7 @@ pub struct FeedMessage {
     /// The standby's number for the subscription, which its process never reuses.
     #[prost(uint64, tag = "2")]
     pub(crate) subscription: u64,
-    #[prost(oneof = "FeedBody", tags = "3, 4, 5, 6, 7, 8")]
+    #[prost(oneof = "FeedBody", tags = "3, 4, 5, 6, 7, 8, 20, 21")]
     pub(crate) body: Option<FeedBody>,
 }
 
@@ -35,6 +37,10 @@ pub(crate) enum FeedBody {
     Batch(FedBatch),
     #[prost(message, tag = "8")]
     State(FedState),
+    #[prost(message, tag = "20")]
+    Reads(ReadReport),
+    #[prost(message, tag = "21")]
+    Heats(HeatReport),
 }
 
 #[derive(Clone, Copy, PartialEq, prost::Message)]

@@ -16,8 +16,8 @@ mod source;
 mod subscriber;
 
 pub use self::handle::{Replica, TreeVersion};
-pub(crate) use self::message::FedBatch;
 pub use self::message::FeedMessage;
+pub(crate) use self::message::{FedBatch, FeedBody};
 pub(crate) use self::promotion::{PromotedRows, UnappliedLogs};
 pub use self::publisher::FeedPublisher;
 pub use self::queue::{FeedEndpoint, FeedQueue};

@@ -3,16 +3,22 @@
 //! that the manifest or the sealed stream gives it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tierkv_format::{LogEntry, Manifest, NamespaceId};
+use tierkv_runtime::TaskClass;
 use tierkv_runtime::instrument::record_probe;
 use tierkv_tree::LogContent;
+use tokio::time::sleep;
 
 use super::handle::{Command, Replica};
 use crate::engine::Engine;
 use crate::error::EngineError;
 use crate::log_reader::LogReader;
 use crate::rows::RowState;
+
+/// The replica's tree keeps its filters in RAM for this long, until the owner's tree holds them.
+const FILTER_TRANSFER_DURATION: Duration = Duration::from_secs(3);
 
 pub(crate) struct PromotedRows {
     pub rows: Arc<RowState>,
@@ -56,12 +62,17 @@ impl UnappliedLogs {
         logs.extend(adopted_logs);
         let namespace = activation.namespace as NamespaceId;
         let promote = |sender| Command::Promote(activation.clone(), entries.clone(), sender);
+        let warm_tree = replica.as_ref().and_then(|replica| replica.get_tree());
         // The flush of a damaged log needs all the others.
         if let Some(replica) = replica.filter(|_| logs.iter().all(|log| log.damaged.is_empty()))
             && let Some(promoted) = replica.run_command(promote).await
         {
             record_probe("engine.replica_promoted");
             engine.counters.replica_promotions_total.inc();
+            engine.env.spawn_detached(TaskClass::Background, async move {
+                sleep(FILTER_TRANSFER_DURATION).await;
+                drop(warm_tree);
+            });
             logs.retain(|log| log.entry.batch > promoted.last_batch);
             return Ok((Some(promoted), logs));
         }

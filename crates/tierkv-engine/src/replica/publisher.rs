@@ -44,6 +44,7 @@ impl FeedEndpoint for FeedPublisher {
             (FeedBody::Subscribe(()), Some(namespace)) => {
                 self.end_subscription(id);
                 self.namespaces.lock().insert(id, Arc::downgrade(&namespace));
+                namespace.start_reports();
                 namespace.add_subscriber(sender, self.standby.clone());
             }
             (FeedBody::Subscribe(()), None) => sender.send_control(FeedBody::End(())),

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tierkv_format::NamespaceId;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_runtime::{MemoryPool, TaskClass};
-use tokio::sync::{Notify, mpsc, watch};
+use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
 use super::follower::Follower;
@@ -59,18 +59,12 @@ pub(crate) struct ReplicaRegistry {
     pub memory: MemoryPool,
     slots: Mutex<BTreeMap<NamespaceId, Slot>>,
     next_subscription: AtomicU64,
-    pub(super) tree_received: Notify,
 }
 
 impl ReplicaRegistry {
     pub fn new(limit_bytes: usize) -> Arc<Self> {
-        let (slots, next_subscription, tree_received) = Default::default();
-        Arc::new(Self {
-            memory: MemoryPool::new(limit_bytes),
-            slots,
-            next_subscription,
-            tree_received,
-        })
+        let (slots, next_subscription) = Default::default();
+        Arc::new(Self { memory: MemoryPool::new(limit_bytes), slots, next_subscription })
     }
 
     pub(super) fn allocate_subscription(&self) -> u64 {
@@ -90,11 +84,6 @@ impl ReplicaRegistry {
 impl Engine {
     pub fn get_replica(&self, namespace: NamespaceId) -> Option<Arc<Replica>> {
         self.replicas.get_replica(namespace)
-    }
-
-    /// Returns once a replica has received a tree since the last call.
-    pub async fn wait_for_replica_tree(&self) {
-        self.replicas.tree_received.notified().await;
     }
 
     /// Closes the replicas of the namespaces that do not satisfy `is_kept`.

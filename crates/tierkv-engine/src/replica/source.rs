@@ -12,6 +12,7 @@ use super::message::{Accept, FedBatch, FedManifest, FedState, FeedBody};
 use super::queue::{FeedQueue, SubscriptionSender};
 use super::sample::Sampler;
 use crate::namespace::Namespace;
+use crate::standby::Reporter;
 
 struct Subscriber {
     sender: SubscriptionSender,
@@ -49,6 +50,7 @@ pub(crate) struct FeedSource {
     subscribers: Mutex<Vec<Subscriber>>,
     has_subscribers: AtomicBool,
     sampler: Mutex<Sampler>,
+    pub reporter: Reporter,
 }
 
 impl FeedSource {
@@ -120,7 +122,6 @@ impl Namespace {
     }
 
     /// Sends a message that a replica can do without.
-    #[allow(dead_code)]
     pub(crate) fn send_hint(&self, body: FeedBody) {
         self.feed.subscribers.lock().iter().for_each(|each| each.sender.send_hint(body.clone()));
     }
@@ -146,6 +147,7 @@ impl Namespace {
             self.index.are_fills_suspended() && !is_bug_planted("replica_ignores_ingest");
         self.send_to_subscribers(|subscriber| {
             let manifest = subscriber.update_manifest(&manifest, has_replaced_rows);
+            manifest.iter().for_each(|_| self.feed.reporter.manifest_sent.notify_one());
             FeedBody::State(FedState {
                 visible_batch,
                 clock_ms,

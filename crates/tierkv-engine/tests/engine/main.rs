@@ -25,3 +25,4 @@ mod takeover;
 mod threads;
 mod unreadable_logs;
 mod unreadable_tables;
+mod warm_standby;

@@ -15,7 +15,7 @@ use crate::harness::{Cluster, Node, get_reply, sleep_seconds};
 /// An engine that subscribes to namespace 0 of an owner.
 pub struct Standby {
     pub engine: Arc<Engine>,
-    client: MemoryBackend,
+    pub client: MemoryBackend,
     publisher: Arc<FeedPublisher>,
     subscriber: Arc<FeedSubscriber>,
     /// Without it, the messages stay in their queues.
@@ -45,7 +45,7 @@ impl Standby {
         self.delivery = None;
     }
 
-    fn resume_feed(&mut self) {
+    pub fn resume_feed(&mut self) {
         let (publisher, subscriber) = (self.publisher.clone(), self.subscriber.clone());
         self.delivery = Some(self.engine.get_env().spawn(TaskClass::Control, async move {
             let subscribe = async {

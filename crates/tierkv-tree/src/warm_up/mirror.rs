@@ -81,6 +81,11 @@ impl Tree {
         }
     }
 
+    /// Declares that a replica looks keys up in all versions of this tree, so that they need filters in RAM.
+    pub fn mark_as_replica(&self) {
+        self.source.is_replica.store(true, std::sync::atomic::Ordering::Relaxed);
+    }
+
     pub fn clear_reported_heats(&self) {
         self.source.reported_heats.reports.lock().clear();
     }
@@ -96,6 +101,9 @@ impl Tree {
         self: &Arc<Self>,
         report_deadline: Instant,
     ) -> Result<bool, ReadError> {
+        if !self.source.context.has_disk_cache() {
+            return Ok(false);
+        }
         let pass = Pass::run_without_sweeps(self.clone(), report_deadline);
         self.source.context.env.spawn(TaskClass::Background, pass).await
     }

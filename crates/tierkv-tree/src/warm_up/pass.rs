@@ -47,7 +47,7 @@ impl Pass {
         catch_damage(tree.load_indexes(Access::WARM_UP).await)?;
         let (role, plan) = (registration.role, tree.source.context.create_plan(registration));
         tree.source.warm_up.lock().has_room_for_copy = !plan.is_partial;
-        if role == WarmUpRole::Standby && !plan.is_partial {
+        if tree.source.is_replica.load(Ordering::Relaxed) && !plan.is_partial {
             tree.update_filter_demand();
         }
         let sparse_bytes = tree.get_record_bytes() / SPARSE_TREE_DIVISOR;
@@ -169,9 +169,10 @@ impl Pass {
         Ok(is_complete)
     }
 
-    /// A partial standby keeps filters and indexes on the SSD only.
+    /// A standby keeps filters on the SSD only, unless it is a replica with room for the hot rows.
     async fn load_metadata(self: Arc<Self>, target: Target) -> Result<(), ReadError> {
-        let fills_ram = !(self.is_standby() && self.plan.is_partial);
+        let fills_ram = !self.is_standby()
+            || (self.tree.source.is_replica.load(Ordering::Relaxed) && !self.plan.is_partial);
         if fills_ram {
             self.tree.register_filter_demand();
         }

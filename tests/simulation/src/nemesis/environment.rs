@@ -181,6 +181,13 @@ impl Injection {
         disk.set_faults(DiskFaults::default());
     }
 
+    pub(super) async fn stall_disk(&mut self, index: usize) {
+        record_probe("fault.disk_stall");
+        let duration = Duration::from_millis(self.random.choose(&[100, 500, 2000, 12_000]));
+        self.world.machines[index].disk.lock().start_stall(duration);
+        tokio::time::sleep(duration).await;
+    }
+
     pub(super) async fn disturb_clock(&mut self, kind: FaultKind, index: usize) {
         let clock = self.world.machines[index].clock.clone();
         if kind == FaultKind::ClockFreeze {

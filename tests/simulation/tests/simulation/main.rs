@@ -7,6 +7,7 @@ mod clocks;
 mod collections;
 mod delete_holds;
 mod direct_reads;
+mod disk_stalls;
 mod erase_blocks;
 mod erasure;
 mod following_logs;
