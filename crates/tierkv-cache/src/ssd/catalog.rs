@@ -29,6 +29,7 @@ struct NamespaceState {
     owned_epoch: Option<u64>,
     /// A planned move to this node waits for its hot rows.
     is_incoming: bool,
+    is_mirrored: bool,
     /// The ingests whose segments were verified in `owned_epoch`, and count as its own.
     ingest_ids: BTreeSet<u64>,
     /// If set, only these segments and those of `owned_epoch` are admitted.
@@ -187,6 +188,18 @@ impl Catalog {
 
     pub fn is_standby(&self, namespace: NamespaceId) -> bool {
         self.state.read().is_standby(namespace)
+    }
+
+    /// Returns whether new rows of `namespace` are refused while standbys are at their limit.
+    pub fn has_admission_limit(&self, namespace: NamespaceId) -> bool {
+        let state = self.state.read();
+        state.is_standby(namespace) && !state.namespaces[&namespace].is_mirrored
+    }
+
+    pub fn set_mirrored(&self, namespace: NamespaceId, is_mirrored: bool) {
+        if let Some(namespace) = self.state.write().namespaces.get_mut(&namespace) {
+            namespace.is_mirrored = is_mirrored;
+        }
     }
 
     pub fn is_admitted(&self, key: SegmentKey) -> bool {

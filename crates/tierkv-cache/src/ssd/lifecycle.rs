@@ -50,6 +50,14 @@ impl DiskCache {
         }
     }
 
+    /// Lets the new rows of a standby displace colder standby rows, instead of being refused. That costs
+    /// rewrites, so it is for a standby that has room for most hot rows.
+    pub fn set_mirrored(&self, namespace: NamespaceId, is_mirrored: bool) {
+        if let Some(storage) = self.get_storage() {
+            storage.catalog.set_mirrored(namespace, is_mirrored);
+        }
+    }
+
     /// Declares that the published tree no longer names `ids`. Their files count as free space, serve
     /// lookups for another moment, and are then deleted in the background.
     pub fn retire_segments(&self, namespace: NamespaceId, ids: &[SegmentId]) {

@@ -48,7 +48,7 @@ const LIVE_UNUSED_LIMIT_PERMILLE: usize = 800;
 const MAX_WRITE_PERMILLE: usize = 500;
 /// A rewrite of a standby's file drops at least this fraction of it, on average.
 const STANDBY_EVICTION_DIVISOR: usize = 8;
-/// The same where the alternative is to drop its hot rows.
+/// The same where the alternative is to drop hotter rows.
 const FULL_STANDBY_EVICTION_DIVISOR: usize = 32;
 
 /// What eviction drops.
@@ -128,10 +128,10 @@ impl DiskUsage {
     pub(super) fn choose_admitted_bytes(
         &self,
         offered_bytes: [usize; LEVEL_COUNT],
-        is_standby: bool,
+        has_standby_limit: bool,
         buffered_bytes: usize,
     ) -> [usize; LEVEL_COUNT] {
-        let max_bytes = if is_standby { self.get_warmup_bytes(true) } else { usize::MAX };
+        let max_bytes = if has_standby_limit { self.get_warmup_bytes(true) } else { usize::MAX };
         let free_bytes = self.get_free_bytes().saturating_sub(buffered_bytes).min(max_bytes);
         if offered_bytes.iter().sum::<usize>() <= free_bytes {
             return offered_bytes;
@@ -214,7 +214,7 @@ impl DiskUsage {
         let is_excessive = standby.file_bytes > self.get_standby_limit();
         let max_level = if is_excessive { MAX_HEAT } else { UNUSED_HEAT };
         let is_sufficient = |level: &u8| {
-            let divisor = match is_excessive && *level < COLD_HEAT {
+            let divisor = match is_excessive && (*level < COLD_HEAT || self.has_standby_share) {
                 true => FULL_STANDBY_EVICTION_DIVISOR,
                 false => STANDBY_EVICTION_DIVISOR,
             };

@@ -55,9 +55,10 @@ impl<'a> Selection<'a> {
         namespace: NamespaceId,
         buffered_bytes: usize,
     ) {
-        let (usage, is_standby) = (storage.get_usage(), storage.catalog.is_standby(namespace));
+        let (usage, has_limit) =
+            (storage.get_usage(), storage.catalog.has_admission_limit(namespace));
         self.admitted_bytes =
-            usage.choose_admitted_bytes(self.offered_bytes, is_standby, buffered_bytes);
+            usage.choose_admitted_bytes(self.offered_bytes, has_limit, buffered_bytes);
     }
 
     pub fn estimate_file_bytes(&self) -> usize {

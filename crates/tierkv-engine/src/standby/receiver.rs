@@ -101,16 +101,13 @@ impl ReportReceiver {
     async fn cache_rows(&self, mut rows: Vec<NewlyReadRow>) {
         let (disk_cache, namespace) = (&self.engine.tree_context.disk_cache, self.namespace);
         for _ in 0..ADMISSION_CHECK_COUNT {
-            let has_space = !rows.is_empty() && disk_cache.get_warmup_bytes(namespace) > 0;
-            for row in rows
-                .extract_if(.., |row| has_space && !disk_cache.is_removed(namespace, row.segment))
-            {
+            for row in rows.extract_if(.., |row| !disk_cache.is_removed(namespace, row.segment)) {
                 if let Some(record) = parse_record(&row) {
                     record_probe("engine.standby_row_cached");
                     disk_cache.insert_standby_row(namespace, row.segment, record);
                 }
             }
-            if rows.is_empty() || !has_space {
+            if rows.is_empty() {
                 return;
             }
             sleep(ADMISSION_CHECK_INTERVAL).await;

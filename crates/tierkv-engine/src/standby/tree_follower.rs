@@ -18,6 +18,8 @@ const REPLICA_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const HEAT_REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A purge waits for a load.
 const LOAD_TIMEOUT: Duration = Duration::from_secs(20);
+/// A load yields to a slow disk, and to the warm-up of an owned namespace.
+const YIELD_DELAY: Duration = Duration::from_millis(100);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) struct TreeFollower {
@@ -57,7 +59,9 @@ impl TreeFollower {
         let load = async {
             self.retain_used_segments(replica).await?;
             let report_deadline = Instant::now() + HEAT_REPORT_TIMEOUT;
-            while version.tree.load_new_segments(report_deadline).await? {}
+            while version.tree.load_new_segments(report_deadline).await? {
+                sleep(YIELD_DELAY).await;
+            }
             Ok::<_, EngineError>(())
         };
         timeout(LOAD_TIMEOUT, load).await.unwrap_or(Ok(()))?;

@@ -27,6 +27,8 @@ pub(super) struct Pass {
     tree: Arc<Tree>,
     role: WarmUpRole,
     plan: Plan,
+    /// It is a replica with room for most hot rows.
+    is_mirrored: bool,
     deadline: Instant,
     /// Set if the owner reports the heat of the new segments.
     report_deadline: Option<Instant>,
@@ -47,7 +49,9 @@ impl Pass {
         catch_damage(tree.load_indexes(Access::WARM_UP).await)?;
         let (role, plan) = (registration.role, tree.source.context.create_plan(registration));
         tree.source.warm_up.lock().has_room_for_copy = !plan.is_partial;
-        if tree.source.is_replica.load(Ordering::Relaxed) && !plan.is_partial {
+        let is_mirrored = tree.source.is_replica.load(Ordering::Relaxed) && !plan.is_partial;
+        tree.source.context.disk_cache.set_mirrored(tree.source.namespace, is_mirrored);
+        if is_mirrored {
             tree.update_filter_demand();
         }
         let sparse_bytes = tree.get_record_bytes() / SPARSE_TREE_DIVISOR;
@@ -55,6 +59,7 @@ impl Pass {
         Ok(Arc::new(Self {
             role,
             report_deadline,
+            is_mirrored,
             plan,
             deadline: Instant::now() + STEP_DURATION,
             recent_run_count: count_newest_runs(&tree, recent_bytes),
@@ -65,14 +70,14 @@ impl Pass {
         }))
     }
 
-    /// Returns whether it ran out of time.
+    /// Returns whether a later call should load more.
     pub async fn run_without_sweeps(
         tree: Arc<Tree>,
         report_deadline: Instant,
     ) -> Result<bool, ReadError> {
         let registration = tree.register_demand(WarmUpRole::Standby);
         let pass = Self::start(tree, &registration, Some(report_deadline)).await?;
-        Ok(!pass.plan.is_partial && !pass.load_new_segments().await? && !pass.has_time())
+        Ok(pass.is_mirrored && !pass.load_new_segments().await?)
     }
 
     pub async fn run(tree: Arc<Tree>, role: WarmUpRole) -> Result<WarmUpOutcome, ReadError> {
@@ -119,9 +124,7 @@ impl Pass {
         let loading_bytes =
             if self.is_standby() { context.warm_ups.standby_loads.get_used_bytes() } else { 0 };
         context.disk_cache.get_warmup_bytes(namespace) > loading_bytes as u64
-            && (self.plan.includes_all_rows
-                // `hot_bytes` includes the files that the new segments replace.
-                || self.report_deadline.is_some() || (hot_bytes as u64) < self.plan.budget_bytes)
+            && (self.plan.includes_all_rows || (hot_bytes as u64) < self.plan.budget_bytes)
     }
 
     /// Returns whether no segment remains.
@@ -135,12 +138,12 @@ impl Pass {
         let metadata_targets =
             split_targets(source.list_remaining(Stage::Metadata, &targets).await);
         let row_targets = split_targets(source.list_remaining(Stage::HotRows, &targets).await);
-        let mut is_complete = true;
+        let (mut is_complete, ignores_space) = (true, is_urgent || self.is_mirrored);
         // After a failover, the recent runs are what the standby lacks, so they wait for nothing.
         for (metadata_targets, row_targets) in metadata_targets.into_iter().zip(row_targets) {
             let may_start = || {
                 self.may_continue()
-                    && (is_urgent
+                    && (ignores_space
                         || source.context.disk_cache.get_warmup_bytes(source.namespace) > 0)
             };
             let load = |target| self.clone().load_metadata(target);
@@ -148,7 +151,7 @@ impl Pass {
                 .load_targets(Stage::Metadata, is_urgent, metadata_targets, may_start, load)
                 .await?;
             if source.context.has_disk_cache() {
-                let may_start = || self.may_continue() && (is_urgent || self.has_space());
+                let may_start = || self.may_continue() && (ignores_space || self.has_space());
                 let load = |target: Target| {
                     // Concurrent loads must not count on the same free space.
                     let share = if is_urgent { 0.0 } else { self.plan.loaded_share };
@@ -171,8 +174,7 @@ impl Pass {
 
     /// A standby keeps filters on the SSD only, unless it is a replica with room for the hot rows.
     async fn load_metadata(self: Arc<Self>, target: Target) -> Result<(), ReadError> {
-        let fills_ram = !self.is_standby()
-            || (self.tree.source.is_replica.load(Ordering::Relaxed) && !self.plan.is_partial);
+        let fills_ram = !self.is_standby() || self.is_mirrored;
         if fills_ram {
             self.tree.register_filter_demand();
         }
