@@ -39,6 +39,8 @@ const MAX_RETAINED_PERMILLE: usize = 900;
 /// repeatedly fit `MAX_OWNED_HOT_PERMILLE`. The rest is for the owner's metadata, garbage and unread rows.
 const STANDBY_SHARE_PERMILLE: usize = 500;
 pub(super) const MAX_OWNED_HOT_PERMILLE: usize = 410;
+/// More owned garbage is dropped before the hot rows of standbys whose copies are about complete.
+const FULL_COPY_GARBAGE_PERMILLE: usize = 30;
 /// A standby keeps this much metadata even in a full cache.
 const STANDBY_METADATA_PERMILLE: usize = 40;
 /// Unused rows are admitted until the cache is this full, or this full apart from dead rows.
@@ -195,6 +197,14 @@ impl DiskUsage {
     /// Returns what is worth dropping, the least valuable first.
     pub(super) fn list_targets(&self) -> Vec<Target> {
         let mut targets = Vec::from_iter(self.choose_standby_target());
+        let drops_hot_rows =
+            |target: &Target| target.levels.is_none_or(|levels| levels.contains(COLD_HEAT));
+        if targets.iter().any(drops_hot_rows)
+            && self.standby.get_retained_bytes() > self.owned.get_retained_bytes() / 8 * 7
+            && self.owned.get_garbage_bytes() > self.get_share(FULL_COPY_GARBAGE_PERMILLE)
+        {
+            targets.insert(0, Target { is_standby: false, levels: Some(LevelSet::GARBAGE) });
+        }
         let min_evictable_permille =
             self.choose_forced_aging().map_or(0, |_| MIN_EVICTABLE_PERMILLE);
         for (levels, min_permille) in [
@@ -224,5 +234,36 @@ impl DiskUsage {
         let has_excess_metadata =
             is_excessive && standby.file_bytes > self.get_share(STANDBY_METADATA_PERMILLE);
         (levels.is_some() || has_excess_metadata).then_some(Target { is_standby: true, levels })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_space(garbage_bytes: usize, hot_bytes: usize) -> SpaceUsage {
+        let level_bytes = [garbage_bytes, 0, 0, 0, hot_bytes / 2, 0, 0, hot_bytes / 2];
+        SpaceUsage { level_bytes, file_bytes: garbage_bytes + hot_bytes }
+    }
+
+    #[test]
+    fn standby_rows_outlive_owned_read_rows_only_within_a_granted_share() {
+        let choose_target = |owned, standby_bytes, has_standby_share| {
+            let (capacity_bytes, standby) = (1000, create_space(0, standby_bytes));
+            let usage = DiskUsage {
+                capacity_bytes,
+                owned,
+                standby,
+                has_standby_share,
+                ..DiskUsage::default()
+            };
+            let Target { is_standby, levels } = usage.list_targets()[0];
+            (is_standby, levels.unwrap().contains(COLD_HEAT))
+        };
+        assert_eq!(choose_target(create_space(0, 540), 460, false), (true, true));
+        assert_eq!(choose_target(create_space(0, 540), 460, true), (false, true));
+        assert_eq!(choose_target(create_space(0, 460), 540, true), (true, true));
+        assert_eq!(choose_target(create_space(80, 460), 460, false), (false, false));
+        assert_eq!(choose_target(create_space(80, 700), 220, false), (true, true));
     }
 }
