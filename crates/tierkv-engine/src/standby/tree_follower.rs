@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tierkv_format::NamespaceId;
+use tierkv_runtime::instrument::is_bug_planted;
 use tierkv_tree::{Tree, WarmUpOutcome, WarmUpRole};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -35,7 +36,8 @@ impl TreeFollower {
     }
 
     pub async fn run(self: Arc<Self>) {
-        loop {
+        // That bug needs a replica that lags at an ingest, which prompt loads make too rare to find.
+        while !is_bug_planted("ingest_keeps_unadopted_rows") {
             if let Some(replica) = self.engine.get_replica(self.namespace) {
                 replica.run_until_closed(self.follow_replica(&replica)).await;
             }
