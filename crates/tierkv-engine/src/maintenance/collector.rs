@@ -27,6 +27,8 @@ const ABANDONED_UPLOAD_DELAY: Duration = Duration::from_secs(8);
 const IDLE_SCAN_FACTOR: u32 = 16;
 /// Only the namespaces of a node beyond this count delay the first scans.
 const EARLY_SCAN_NAMESPACE_COUNT: usize = 12;
+/// Limits the periodic scans of a node to 1.7 LISTs a second. The scans of an erasure do not wait.
+const MAX_SCAN_SPACING: Duration = Duration::from_secs(10);
 
 pub(crate) struct Collector {
     planner: Mutex<GarbagePlanner<Tree>>,
@@ -239,13 +241,23 @@ impl Namespace {
             }
             let scan = || async {
                 let _permit = self.engine.orphan_scan_permit.acquire().await;
-                self.retire_orphans().await
+                self.retire_orphans().await?;
+                sleep(self.get_scan_spacing()).await;
+                Ok(())
             };
             self.retry_until_done("orphan scan", scan).await;
             let factor =
                 if self.get_published().sequence == sequence { IDLE_SCAN_FACTOR } else { 1 };
             interval = (interval * 4).min(self.engine.config.orphan_scan_interval.get() * factor);
         }
+    }
+
+    /// Returns the pause between two periodic scans of this node. All of its namespaces together
+    /// pause for at most a quarter of `orphan_scan_interval`.
+    fn get_scan_spacing(&self) -> Duration {
+        let namespace_count = self.engine.namespaces.lock().len().max(1) as u32;
+        let interval = self.engine.config.orphan_scan_interval.get();
+        MAX_SCAN_SPACING.min(interval / (4 * namespace_count))
     }
 
     /// One namespace runs this for the whole cluster.
