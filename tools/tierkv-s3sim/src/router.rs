@@ -1,5 +1,5 @@
-//! Joins several stand-ins into one store. The hash of an object's key selects its stand-in, and
-//! listings are merged. The router has no state, so each client machine can run its own.
+//! Joins several stand-ins into one store. The hash of an object's first directories selects its stand-in,
+//! and listings of shorter prefixes are merged. The router has no state, so each client machine can run its own.
 
 use std::convert::Infallible;
 use std::io;
@@ -27,6 +27,9 @@ use crate::request::{Operation, S3Request};
 use crate::response::{Response, Xml, create_response, parse_xml};
 use crate::server::{accept_connections, bind_listener};
 use crate::upload::read_document;
+
+/// Keys that share this many directories, such as `db/n00001/log/`, are on one stand-in.
+const PARTITION_DEPTH: usize = 3;
 
 /// The options of `tierkv s3sim-router`.
 #[derive(Clone, Debug, clap::Args)]
@@ -95,8 +98,13 @@ impl Router {
         if is_unmergeable {
             return Err(S3Error::not_implemented("this request through a router"));
         }
-        if !request.key.is_empty() {
-            let hash = u128::from_le_bytes(Md5::digest(&request.key).into());
+        let partition = match request.operation {
+            Operation::ListObjects => request.get_parameter("prefix").and_then(find_partition),
+            _ if request.key.is_empty() => None,
+            _ => find_partition(&request.key).or(Some(&request.key)),
+        };
+        if let Some(partition) = partition {
+            let hash = u128::from_le_bytes(Md5::digest(partition).into());
             let shard = &self.shards[(hash % self.shards.len() as u128) as usize];
             return self
                 .forward_request(shard, parts, body.map_err(io::Error::other).boxed_unsync())
@@ -127,6 +135,11 @@ impl Router {
         let (head, body) = replies.swap_remove(failed_index.unwrap_or(0));
         Ok(Response::from_parts(head, create_response(StatusCode::OK, body).into_body()))
     }
+}
+
+/// Returns the first [`PARTITION_DEPTH`] directories of `key`, if it has as many.
+fn find_partition(key: &str) -> Option<&str> {
+    key.match_indices('/').nth(PARTITION_DEPTH - 1).map(|(index, _)| &key[..index])
 }
 
 fn merge_listings(request: &S3Request, listings: Vec<Listing>) -> Result<Response> {
