@@ -113,7 +113,8 @@ impl SocketDriver {
             guard.clear_ready();
             has_events = true;
         }
-        while self.ring.is_some() && timer.poll_tick(context).is_ready() {
+        while self.ring.is_some() && !self.sockets.is_empty() && timer.poll_tick(context).is_ready()
+        {
             has_events = true;
         }
         if has_events {

@@ -2,6 +2,7 @@
 
 mod memory;
 mod memory_stream;
+mod peer_socket;
 mod udp;
 
 use std::any::Any;

@@ -3,27 +3,22 @@
 use std::io;
 use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::os::unix::fs::MetadataExt;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
 use futures::future::BoxFuture;
-use parking_lot::Mutex;
 use tierkv_runtime::{Env, Executor, Task, TaskClass};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
-use tokio::time::{Interval, MissedTickBehavior, interval};
 
+use super::peer_socket::PeerSocket;
 use super::{Network, PeerStream, Socket};
 
 /// Room for the burst of announcements when a whole cluster starts. The kernel may grant less.
 const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
-/// While a worker waits for the peer socket, the peer thread reads it at this interval. So a stalled
-/// worker delays a heartbeat by no more than this.
-const SHARED_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const LISTEN_BACKLOG: i32 = 4096;
 
 fn bind_socket(address: SocketAddr) -> io::Result<UdpSocket> {
@@ -56,7 +51,7 @@ fn prepare_stream(stream: tokio::net::TcpStream) -> io::Result<PeerStream> {
     Ok(Box::new(stream))
 }
 
-fn send_datagram(socket: &UdpSocket, destination: SocketAddr, datagram: &[u8]) {
+pub(super) fn send_datagram(socket: &UdpSocket, destination: SocketAddr, datagram: &[u8]) {
     if let Err(error) = socket.send_to(datagram, destination) {
         static FAILURE_COUNT: AtomicU64 = AtomicU64::new(0);
         let failure_count = FAILURE_COUNT.fetch_add(1, Ordering::Relaxed) + 1;
@@ -67,10 +62,10 @@ fn send_datagram(socket: &UdpSocket, destination: SocketAddr, datagram: &[u8]) {
 }
 
 /// Registered for reading only: with write interest, every sent datagram would wake the poller.
-struct ReadPolledSocket(AsyncFd<UdpSocket>);
+pub(super) struct ReadPolledSocket(AsyncFd<UdpSocket>);
 
 impl ReadPolledSocket {
-    fn register(socket: UdpSocket) -> io::Result<Self> {
+    pub fn register(socket: UdpSocket) -> io::Result<Self> {
         // SAFETY: the `AsyncFd` owns the socket, whose descriptor is never replaced or closed early.
         Ok(Self(unsafe { AsyncFd::register_with_interest(socket, Interest::READABLE) }?))
     }
@@ -103,61 +98,6 @@ impl Socket for ReadPolledSocket {
                     return Poll::Pending;
                 }
                 Err(_would_block) => {}
-            }
-        }
-    }
-}
-
-/// How the peer thread waits for datagrams.
-enum PeerWait {
-    Readiness(ReadPolledSocket),
-    Timer(Interval),
-}
-
-struct PeerSocket {
-    socket: UdpSocket,
-    wait: Mutex<Option<PeerWait>>,
-    worker_handle: Mutex<Weak<ReadPolledSocket>>,
-}
-
-impl PeerSocket {
-    fn register_duplicate(&self) -> Option<ReadPolledSocket> {
-        self.socket.try_clone().and_then(ReadPolledSocket::register).ok()
-    }
-}
-
-impl Socket for PeerSocket {
-    fn send(&self, destination: SocketAddr, datagram: &[u8]) {
-        send_datagram(&self.socket, destination, datagram);
-    }
-
-    fn try_receive(&self, buffer: &mut [u8]) -> Option<(usize, SocketAddr)> {
-        self.socket.recv_from(buffer).ok()
-    }
-
-    fn poll_receive(
-        &self,
-        context: &mut Context<'_>,
-        buffer: &mut [u8],
-    ) -> Poll<(usize, SocketAddr)> {
-        let is_shared = self.worker_handle.lock().strong_count() > 0;
-        let mut wait = self.wait.lock();
-        if is_shared == matches!(*wait, Some(PeerWait::Readiness(_))) {
-            let registration = if is_shared { None } else { self.register_duplicate() };
-            if is_shared || registration.is_some() {
-                *wait = registration.map(PeerWait::Readiness);
-            }
-        }
-        let create_timer = || {
-            let mut timer = interval(SHARED_POLL_INTERVAL);
-            timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
-            PeerWait::Timer(timer)
-        };
-        match wait.get_or_insert_with(create_timer) {
-            PeerWait::Readiness(socket) => socket.poll_receive(context, buffer),
-            PeerWait::Timer(timer) => {
-                while timer.poll_tick(context).is_ready() {}
-                self.try_receive(buffer).map_or(Poll::Pending, Poll::Ready)
             }
         }
     }
@@ -199,11 +139,7 @@ impl UdpNetwork {
         let handle = result.recv().map_err(io::Error::other)??;
         Ok(Self {
             local_address: socket.local_addr()?,
-            peer_socket: Arc::new(PeerSocket {
-                socket,
-                wait: Mutex::default(),
-                worker_handle: Mutex::default(),
-            }),
+            peer_socket: Arc::new(PeerSocket::new(socket)),
             peer_thread: Env::with_executor(Arc::new(PeerThread(handle))),
             stream_listener: None,
             _stop_on_drop: stop_on_drop,
@@ -230,13 +166,7 @@ impl Network for UdpNetwork {
     }
 
     fn share_peer_socket(&self) -> Option<Arc<dyn Socket>> {
-        let mut worker_handle = self.peer_socket.worker_handle.lock();
-        if worker_handle.strong_count() > 0 {
-            return None;
-        }
-        let socket = Arc::new(self.peer_socket.register_duplicate()?);
-        *worker_handle = Arc::downgrade(&socket);
-        Some(socket)
+        Some(self.peer_socket.create_worker_handle()?)
     }
 
     fn get_socket_id(&self) -> Option<u64> {
@@ -306,20 +236,5 @@ mod tests {
         socket.send(network.get_local_address(), b"request");
         let (length, _) = poll_fn(|context| socket.poll_receive(context, &mut buffer)).await;
         assert_eq!(&buffer[..length], b"tierkv-peer");
-    }
-
-    #[tokio::test]
-    async fn peer_thread_receives_while_the_sharing_worker_is_stalled() {
-        let network = UdpNetwork::bind(([127, 0, 0, 1], 0).into()).unwrap();
-        let _unpolled_socket = network.share_peer_socket().unwrap();
-        assert!(network.share_peer_socket().is_none());
-        let peer_socket = network.get_peer_socket();
-        let mut receive = poll_fn(|context| peer_socket.poll_receive(context, &mut [0; 8]));
-        assert!(futures::poll!(&mut receive).is_pending());
-        let send = async {
-            tokio::time::sleep(2 * SHARED_POLL_INTERVAL).await;
-            network.open_socket().unwrap().send(network.get_local_address(), b"ping");
-        };
-        assert_eq!(futures::join!(receive, send).0.0, 4);
     }
 }
