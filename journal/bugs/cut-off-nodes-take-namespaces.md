@@ -3,7 +3,7 @@
 - ID: cluster-7
 - State: partly fixed
 - Found by: an independent model tester of the cluster layer
-- Test: `minority_takes_no_namespace_from_a_running_node`, `known_bug_one_of_two_equal_zones_takes_no_namespace_from_a_running_node` in `crates/tierkv-cluster/tests/cluster/recovery.rs`
+- Test: `minority_takes_no_namespace_from_a_running_node`, `one_of_two_equal_zones_takes_no_namespace_from_a_running_node` in `crates/tierkv-cluster/tests/cluster/recovery.rs`
 
 ## Symptom
 
@@ -17,9 +17,11 @@ Two witnesses suffice to declare a failure and to revoke.
 
 Before a failover, the claimant pings the registered nodes. If its side has fewer than half, it claims only from an owner that does not answer a challenge through the store.
 
-Still open: an even split, as with two zones. Until the challenge ends after 3 s, it looks like the loss of a zone, which must fail over within 2 s. No answer is wrong.
-Challenging in an even split too was tried. No namespace is then taken, but `lost_zone_fails_over_within_two_seconds` takes 4.4 s, so it was not kept.
+An even split looks like the loss of one of two zones, which must fail over within 2 s. With the same challenge of 3 s, `lost_zone_fails_over_within_two_seconds` took 4.4 s.
+The wait was that long only because a node reads its registration once a second. Both sides of a partition see many failures at once, so they now read it every 50 ms for 4 s, and the first challenge of an even split lasts 450 ms (P3).
+
+Still open: a cluster of two, whose nodes reach no peer and challenge nobody. In an even split, an owner whose answer takes over 450 ms also loses its namespaces. No answer is wrong.
 
 ## Cost
 
-One round trip for each failover. With over half of the registered nodes down, a failover takes about 4 s.
+One round trip for each failover. With half of the registered nodes down, a failover takes about 0.6 s longer; with over half, about 4 s in all. After a zone's loss, each node sends up to 80 more GETs.

@@ -1,9 +1,9 @@
 # A cluster of 1,000 nodes never became stable
 
 - ID: K21
-- State: open
+- State: partly fixed
 - Found by: measurements with 50 nodes on each of 20 machines
-- Test: none; it was seen only with 1,000 real processes on 80 or more cores, and without a known cause it cannot be scaled down
+- Test: `python3 -m benchmarks.cluster.many_nodes --nodes 1000 --shards 8 --routers 10`
 
 ## Symptom
 
@@ -11,11 +11,14 @@ Nodes alternated between healthy and `StoreUnreachable` before any fault, and mo
 
 ## Cause
 
-Unknown. [The record of the attempts](../fleet.md#version-020) suspects the network tunnels, the LIST fan-out of the stand-ins' router, or a regression since 0.1.0.
+Probably two effects, which were reproduced separately. Orphan scans, multiplied by the router's 22 stand-ins, saturated the store. Short stalls of the store then ejected nodes, whose moves started more scans.
 
 ## Fix
 
-No fix was tried. The next step is to run 0.1.0 on the same setup.
+[Ejections are bounded](../ejection-bound.md), and [a start sends fewer listings and datagrams](../cluster-start.md).
+
+Still open: on one machine with 32 cores, 1,000 nodes did not report convergence within 110 s. They had made 3,496 takeovers for 3,000 namespaces, with 24 ejections and 107 failure reports.
+The cores were saturated, and that report needs 3,000 replies within 1 s, so it is unknown whether every namespace was served. The run on 20 machines was not repeated.
 
 ## Cost
 

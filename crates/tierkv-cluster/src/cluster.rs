@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use tierkv_cache::CacheDirectory;
 use tierkv_engine::{Engine, EngineError, Namespace};
+use tierkv_format::Feature;
 use tierkv_format::id::CLUSTER_RECORD_KEY;
 use tierkv_runtime::{Task, TaskClass};
 use tierkv_store::{Method, StoreError};
@@ -25,7 +26,7 @@ use crate::local_node::LocalNode;
 use crate::lost_watches::LostWatches;
 use crate::membership::{
     GOSSIP_QUEUE_CAPACITY, Incarnation, LinkSupport, NodeState, SavedSettings, StopHandler,
-    load_known_nodes, poll_registration, refresh_cluster_record, register_process,
+    load_known_nodes, poll_registration, refresh_cluster_record, register_process, relay_records,
     renew_registration, replace_lost_registrations, rewrite_registration_on_request, run_gossip,
     save_exited_processes, save_known_nodes, save_known_nodes_periodically, set_upload_gate,
     store_requested_settings, watch_cluster_record, watch_members,
@@ -97,6 +98,11 @@ impl Cluster {
         let ClusterContext { engine, network, directory } = context;
         let (record, mut requested_settings) =
             (engine.get_cluster_record(), config.requested_settings.clone());
+        // Only releases that know `entry_only` support this feature.
+        if config.entry_only && !engine.get_features().contains(Feature::EraseBlocks) {
+            let problem = "entry_only needs the current format; run `tierkv upgrade` first";
+            return Err(ClusterError::InvalidConfig(problem.into()));
+        }
         // Until this succeeds, the engine may use a requested value that is laxer than the cluster's.
         let mut saved_settings = SavedSettings::load(&engine, directory.clone()).await;
         let store_settings = async {
@@ -144,6 +150,7 @@ impl Cluster {
         let placement = placement.clone();
         let get_live_count = move || placement.get_layout().live_count;
         running.spawn_task(run_gossip(membership.clone(), gossip_receiver, get_live_count.clone()));
+        running.spawn_task(relay_records(membership.clone()));
         running.spawn_task(poll_registration(membership.clone(), running.create_stop_handler()));
         set_upload_gate(membership);
         running.spawn_task(rewrite_registration_on_request(membership.clone()));

@@ -24,6 +24,10 @@ pub struct ClusterConfig {
     pub node_id: String,
     /// The failure domain. Empty if there is only one.
     pub zone: String,
+    /// The node only forwards: it is no owner, standby or witness. A few such nodes behind the load
+    /// balancer put more rows in each message. It is off because their caches stay unused. Turn it on
+    /// for extra nodes of a large cluster. See `journal/cluster-start.md`.
+    pub entry_only: bool,
     /// The `host:port` that clients use. The node ID is bound to it.
     pub address: String,
     /// The `host:port` addresses that lead to the shard port. They are never gossiped, and none may be
@@ -78,6 +82,7 @@ impl ClusterConfig {
         Self {
             node_id: node_id.into(),
             zone: String::new(),
+            entry_only: false,
             address: address.into(),
             shard_addresses: Vec::new(),
             peer_address,

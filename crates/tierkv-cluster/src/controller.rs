@@ -36,7 +36,8 @@ impl Controller {
             let start_time = Instant::now();
             self.apply_view();
             // While hundreds of nodes join, planning takes at most a fifth of one thread.
-            sleep(MIN_UPDATE_INTERVAL.max(start_time.elapsed() * 4)).await;
+            let join_delay = self.parts.placement.get_layout().join_delay;
+            sleep(MIN_UPDATE_INTERVAL.max(start_time.elapsed() * 4).max(join_delay)).await;
         }
     }
 }

@@ -76,8 +76,9 @@ impl PeerService {
             Body::Pong(_)
             | Body::Outcome(_)
             | Body::Report(_)
-            | Body::ClearToken(_)
-            | Body::Usage(_) => {
+            | Body::Usage(_)
+            | Body::Reports(_)
+            | Body::ClearToken(_) => {
                 parts.membership.record_peer_reply();
                 parts.transport.deliver_reply(origin, body);
             }
@@ -117,6 +118,9 @@ impl PeerService {
                 return Some(Body::Report(
                     parts.ownership.revoke_epochs_below(namespace, revoke.epoch),
                 ));
+            }
+            Body::FetchReports(list) => {
+                return parts.ownership.create_sequence_reports(&list).map(Body::Reports);
             }
             Body::LostWatches(list) => {
                 parts.lost_watches.receive_losses(list);

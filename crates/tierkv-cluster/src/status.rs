@@ -30,6 +30,8 @@ pub struct NodeInfo {
     /// The node is running and answers heartbeats.
     pub is_live: bool,
     pub is_local: bool,
+    /// See [`ClusterConfig::entry_only`](crate::ClusterConfig::entry_only).
+    pub is_entry_only: bool,
     /// Erasure waits for `node forget --former-caches`.
     pub has_abandoned_cache: bool,
 }
@@ -97,6 +99,7 @@ fn create_node_info(parts: &Parts, member: &Member) -> NodeInfo {
         state: member.state,
         is_live: parts.membership.can_route_to(member),
         is_local: member.key == parts.node.key,
+        is_entry_only: member.is_entry_only,
         has_abandoned_cache: member.has_abandoned_cache,
     }
 }

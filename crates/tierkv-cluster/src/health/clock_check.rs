@@ -11,7 +11,7 @@ use tierkv_store::{ClockSample, STORE_CLOCK_TOLERANCE_MS};
 use tokio::time::{Instant, sleep};
 
 use super::context::HealthContext;
-use crate::membership::{Member, NodeState};
+use crate::membership::Member;
 use crate::transport::{Attempts, Pong};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
@@ -53,7 +53,7 @@ async fn read_peer_clock(context: &HealthContext, peer: &Member) -> Option<PeerR
         wall: create_sample(pong.unix_ms),
         monotonic: pong.monotonic_time_ms.map(create_sample),
     };
-    let can_take_over = peer.state == NodeState::Active && !pong.is_time_disputed;
+    let can_take_over = peer.is_eligible() && !pong.is_time_disputed;
     Some(PeerReading { clock, can_take_over })
 }
 

@@ -20,7 +20,7 @@ use crate::transport::{Attempts, Body};
 const RANDOM_PROBER_COUNT: usize = 2;
 const NEIGHBOR_PROBER_COUNT: usize = 4;
 /// Peers ignore a new process until they have read its registration, which may take this long.
-const ADMISSION_TIME: Duration = Duration::from_secs(2);
+pub(super) const ADMISSION_TIME: Duration = Duration::from_secs(2);
 
 pub(crate) async fn monitor_peers(context: Arc<HealthContext>) {
     let mut monitors: BTreeMap<NodeKey, Task<()>> = BTreeMap::new();
@@ -67,7 +67,9 @@ async fn monitor_peer(context: Arc<HealthContext>, key: NodeKey) {
             }
         }
         let change = context.node.config.heartbeat_interval.wait_until(|new| new != interval);
-        let _ = timeout(interval, change).await;
+        // The heartbeats to all peers start together, so the thread wakes once for them.
+        let phase = context.node.start_time.elapsed().as_nanos() % interval.as_nanos();
+        let _ = timeout(interval - Duration::from_nanos(phase as u64), change).await;
     }
 }
 

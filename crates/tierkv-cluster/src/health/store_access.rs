@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tierkv_runtime::TaskClass;
-use tierkv_runtime::instrument::record_probe;
+use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_store::Method;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -48,16 +48,16 @@ pub(crate) async fn watch_store_access(context: Arc<HealthContext>, method: Meth
     while !context.membership.is_stopped() {
         sleep(CHECK_INTERVAL).await;
         let since = context.node.store.get_unanswered_since(method);
-        let threshold = match context.membership.are_neighbors_overloaded() {
-            true => OVERLOADED_STALL_THRESHOLD,
-            false => STALL_THRESHOLD,
-        };
-        if since.is_none_or(|since| since.elapsed() < threshold) {
+        let is_stalled =
+            || since.is_some_and(|since| since.elapsed() >= get_stall_threshold(&context));
+        if !is_stalled() {
             continue;
         }
         match compare_with_witnesses(&context, method, since).await {
             ComparisonResult::Answered => {}
             ComparisonResult::Outage => sleep(context.node.env.apply_jitter(RETRY_DELAY)).await,
+            // Another node was ejected during the comparison.
+            ComparisonResult::OnlyThisNode if !is_stalled() => {}
             ComparisonResult::OnlyThisNode => {
                 record_probe("cluster.store_unreachable");
                 context.membership.update_health(|health| health.unreachable_method_count += 1);
@@ -71,6 +71,17 @@ pub(crate) async fn watch_store_access(context: Arc<HealthContext>, method: Meth
             }
         }
     }
+}
+
+fn get_stall_threshold(context: &HealthContext) -> Duration {
+    let threshold = match context.membership.are_neighbors_overloaded() {
+        true => OVERLOADED_STALL_THRESHOLD,
+        false => STALL_THRESHOLD,
+    };
+    if is_bug_planted("unbounded_ejections") {
+        return threshold;
+    }
+    threshold.max(context.membership.lock_view().get_required_stall())
 }
 
 async fn compare_with_witnesses(

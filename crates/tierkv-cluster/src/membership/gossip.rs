@@ -1,5 +1,6 @@
 //! Spreading the view. The node that causes a change sends it to every live node once, and each node
-//! regularly compares digests with a random peer to recover what it has missed.
+//! regularly compares digests with a random peer to recover what it has missed. The records of a large
+//! cluster's start are [relayed](super::relay) instead.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -13,6 +14,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::local_health::LocalHealth;
 use super::member::Member;
+use super::relay::{RELAY_INTERVAL, is_relay_used};
 use super::state::Membership;
 use crate::hash::NodeKey;
 use crate::transport::{Body, Origin, OwnerRecord, SyncRequest, Update};
@@ -25,6 +27,9 @@ pub(super) const CATCH_UP_INTERVAL: Duration = Duration::from_millis(50);
 const SYNC_REPLY_LIMIT: usize = 32;
 /// The number of comparisons that the whole cluster offers to one failed node in each interval.
 const FAILED_PEER_CONTACT_COUNT: usize = 3;
+/// If this many nodes have started within [`JOINT_START_WINDOW_MS`], their records are relayed.
+const JOINT_START_COUNT: usize = 8;
+const JOINT_START_WINDOW_MS: u64 = 10_000;
 
 pub(crate) async fn run_gossip(
     membership: Arc<Membership>,
@@ -32,33 +37,47 @@ pub(crate) async fn run_gossip(
     get_live_count: impl Fn() -> usize,
 ) {
     let mut sync_time = Instant::now() + SYNC_INTERVAL;
+    // While relayed records arrive, nearly all digests differ, and a comparison would return the whole view.
+    let (mut relay_end_time, mut catch_up_time) = (Instant::now(), None);
     loop {
-        tokio::select! {
-                    biased;
-                    () = sleep_until(sync_time) => {
-                        sync_with_random_peer(&membership);
-                        let failed_peers = membership.list_peers(|peer| peer.is_failed);
-        for peer in sample_at_cluster_rate(&membership, failed_peers, get_live_count()) {
-                            send_sync(&membership, &peer);
-                        }
-                        sync_time = Instant::now() + membership.node.env.apply_jitter(SYNC_INTERVAL);
-                    }
-                    Some((origin, body)) = messages.recv() => match body {
-                        // A reply does not show that other nodes can reach this one, so it refutes nothing.
-                        Body::SyncReply(update) => {
-                            let is_changed = merge_update(&membership, update);
-                            if is_changed {
-                                sync_time = sync_time.min(Instant::now() + CATCH_UP_INTERVAL);
-                            }
-                        }
-                        Body::Update(update) => {
-                            merge_update(&membership, update);
-                            membership.refute_failure();
-                        }
-                        Body::Sync(request) => answer_sync(&membership, origin, request),
-                        _ => {}
-                    },
+        let (origin, body) = tokio::select! {
+            biased;
+            () = sleep_until(catch_up_time.unwrap_or(sync_time).min(sync_time)) => {
+                sync_with_peers(&membership, get_live_count());
+                sync_time = Instant::now() + membership.node.env.apply_jitter(SYNC_INTERVAL);
+                catch_up_time = None;
+                continue;
+            }
+            Some(message) = messages.recv() => message,
+        };
+        match body {
+            // A reply does not show that other nodes can reach this one, so it refutes nothing.
+            Body::SyncReply(update) => {
+                let is_changed = merge_update(&membership, update);
+                if is_changed {
+                    catch_up_time
+                        .get_or_insert(relay_end_time.max(Instant::now() + CATCH_UP_INTERVAL));
                 }
+            }
+            Body::Update(update) => {
+                let is_relayed = update.is_relayed;
+                if merge_update(&membership, update) && is_relayed {
+                    relay_end_time = Instant::now() + 2 * RELAY_INTERVAL;
+                    catch_up_time = Some(relay_end_time);
+                }
+                membership.refute_failure();
+            }
+            Body::Sync(request) => answer_sync(&membership, origin, request),
+            _ => {}
+        }
+    }
+}
+
+fn sync_with_peers(membership: &Membership, live_count: usize) {
+    sync_with_random_peer(membership);
+    let failed_peers = membership.list_peers(|peer| peer.is_failed);
+    for peer in sample_at_cluster_rate(membership, failed_peers, live_count) {
+        send_sync(membership, &peer);
     }
 }
 
@@ -86,7 +105,7 @@ pub(super) fn send_sync(membership: &Membership, peer: &Arc<Member>) {
 }
 
 fn answer_sync(membership: &Arc<Membership>, origin: Origin, request: SyncRequest) {
-    merge_update(membership, Update { members: request.members, owners: Vec::new() });
+    merge_update(membership, Update { members: request.members, ..Update::default() });
     membership.refute_failure();
     let first_bucket = membership.node.env.next_u64() as u16;
     let updates = membership.view.lock().collect_differences(
@@ -107,10 +126,18 @@ fn answer_sync(membership: &Arc<Membership>, origin: Origin, request: SyncReques
 fn merge_update(membership: &Membership, update: Update) -> bool {
     let mut is_changed = false;
     for member in update.members.into_iter().filter_map(Member::from_record) {
-        is_changed |= merge_member(membership, member);
+        let relayed_member = update.is_relayed.then(|| member.clone());
+        if merge_member(membership, member) {
+            is_changed = true;
+            relayed_member.inspect(|member| membership.relay_queue.add_member(member));
+        }
     }
     for record in update.owners {
-        is_changed |= merge_owner(membership, record);
+        let is_new = merge_owner(membership, record);
+        is_changed |= is_new;
+        if is_new && update.is_relayed {
+            membership.relay_queue.add_owner(record);
+        }
     }
     is_changed
 }
@@ -136,6 +163,9 @@ pub(super) fn merge_member(membership: &Membership, member: Member) -> bool {
             membership.is_reported_failed.store(is_failed, Ordering::Relaxed);
         } else if let Some(member) = view.get_member(key) {
             membership.transport.admit_process(member);
+        }
+        if is_failed {
+            membership.failure_merged.notify_one();
         }
         membership.view_changed.notify_one();
     }
@@ -186,7 +216,7 @@ pub(super) fn change_local_member(
 }
 
 fn create_member_update(member: &Member) -> Body {
-    Body::Update(Update { members: vec![member.to_record()], owners: Vec::new() })
+    Body::Update(Update { members: vec![member.to_record()], ..Update::default() })
 }
 
 fn broadcast(membership: &Membership, body: Body, extra_recipient: Option<NodeKey>) {
@@ -197,7 +227,16 @@ fn broadcast(membership: &Membership, body: Body, extra_recipient: Option<NodeKe
 impl Membership {
     /// Announces this process, and asks a few peers for their views.
     pub fn announce_start(&self) {
-        announce_member(self, &self.get_local_member());
+        let local = self.get_local_member();
+        // A generation is the wall-clock time of a start, unless a clock was wrong.
+        let is_starting = |member: &Member| {
+            member.is_live() && member.generation.abs_diff(local.generation) < JOINT_START_WINDOW_MS
+        };
+        if is_relay_used(self) && self.lock_view().count_members(is_starting) >= JOINT_START_COUNT {
+            self.relay_queue.add_member(&local);
+        } else {
+            announce_member(self, &local);
+        }
         for peer in self.node.sample(self.list_peers(Member::is_live), 3) {
             send_sync(self, &peer);
         }
@@ -210,10 +249,21 @@ impl Membership {
         }
     }
 
+    /// A move changes the routes, so every node learns of it at once. Without a former owner on
+    /// another node, the routes already lead here.
     pub fn announce_ownership(&self, namespace: NamespaceId, sequence: u64) {
         let record = OwnerRecord { namespace: namespace.into(), sequence, owner: self.node.key };
+        let is_move = self.get_owner(namespace).is_some_and(|owner| owner != self.node.key);
         merge_owner(self, record);
-        broadcast(self, Body::Update(Update { members: Vec::new(), owners: vec![record] }), None);
+        if is_move || !is_relay_used(self) {
+            broadcast(
+                self,
+                Body::Update(Update { owners: vec![record], ..Update::default() }),
+                None,
+            );
+        } else {
+            self.relay_queue.add_owner(record);
+        }
     }
 
     /// Marks `peer` as failed and announces it, unless the view has a later record of that node.

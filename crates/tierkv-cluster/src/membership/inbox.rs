@@ -150,8 +150,12 @@ impl Inbox {
         self.checks.push(self.membership.node.env.spawn(TaskClass::Control, async move {
             let is_admitted = || membership.transport.is_admitted(process.0, process.1);
             let permit = permits.acquire().await;
-            if !is_admitted() {
-                membership.refresh_member(&node_id).await;
+            // The held messages may relay this record, which is then no longer new.
+            if !is_admitted()
+                && let Some(member) = membership.refresh_member(&node_id).await
+                && member.process_id == process.1
+            {
+                membership.relay_queue.add_member(&member);
             }
             drop(permit);
             if !is_admitted() {

@@ -65,6 +65,7 @@ pub(crate) async fn register_process(
         incarnation: 0,
         state: NodeState::Active,
         is_failed: false,
+        is_entry_only: config.entry_only,
         cache_location,
         has_abandoned_cache: history.is_new
             && previous.has_unidentified_cache(directory.get_disk_id()),

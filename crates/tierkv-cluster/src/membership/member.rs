@@ -57,6 +57,8 @@ pub(crate) struct Member {
     pub supported_features: FeatureSet,
     /// The latest version for which the process had the key at its start.
     pub message_version: MessageVersion,
+    /// See [`ClusterConfig::entry_only`](crate::ClusterConfig::entry_only).
+    pub is_entry_only: bool,
 }
 
 impl Member {
@@ -75,7 +77,13 @@ impl Member {
     }
 
     pub fn is_eligible(&self) -> bool {
-        !self.is_failed && self.state == NodeState::Active
+        !self.is_failed && self.state == NodeState::Active && !self.is_entry_only
+    }
+
+    /// Returns whether the node answers heartbeats, but a health check has moved its namespaces.
+    pub fn is_ejected(&self) -> bool {
+        let is_degraded = matches!(self.state, NodeState::StoreUnreachable | NodeState::Slow);
+        is_degraded && !self.is_failed && !self.is_entry_only
     }
 
     /// Returns the record that declares this member failed. It also overrides the state changes that the
@@ -110,6 +118,7 @@ impl Member {
             has_abandoned_cache: self.has_abandoned_cache,
             supported_feature_bits: self.supported_features.to_bits(),
             message_version: self.message_version.into(),
+            is_entry_only: self.is_entry_only,
             details: None,
             lost_cache_location: 0,
         }
@@ -140,6 +149,7 @@ impl Member {
             generation: record.generation,
             incarnation: record.incarnation,
             is_failed: record.is_failed,
+            is_entry_only: record.is_entry_only,
             cache_location: record.cache_location,
             has_abandoned_cache: record.has_abandoned_cache,
             supported_features: FeatureSet::from_bits(record.supported_feature_bits),
@@ -176,6 +186,7 @@ impl Member {
             incarnation: 0,
             state: NodeState::Active,
             is_failed: false,
+            is_entry_only: false,
             cache_location: 0,
             has_abandoned_cache: false,
             supported_features: FeatureSet::SUPPORTED,

@@ -2,6 +2,7 @@
 //! the gossiped view of members and owners.
 
 mod discovery;
+mod ejection_history;
 mod exit_wait;
 mod exited_processes;
 mod forget;
@@ -20,6 +21,7 @@ mod registration;
 mod registration_lease;
 mod registration_watch;
 mod registry;
+mod relay;
 mod saved_settings;
 mod shard_address;
 #[cfg(test)]
@@ -54,6 +56,7 @@ pub(crate) use self::registration_watch::{
     set_upload_gate,
 };
 pub(crate) use self::registry::get_registration_key;
+pub(crate) use self::relay::relay_records;
 pub(crate) use self::saved_settings::SavedSettings;
 pub(crate) use self::state::Membership;
 pub use self::stop_check::ensure_no_node_runs;

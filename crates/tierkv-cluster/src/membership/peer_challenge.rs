@@ -2,6 +2,8 @@
 //!
 //! The result only decides when a claim starts. Silence is never evidence of revocation.
 
+use std::time::Duration;
+
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tierkv_runtime::Env;
@@ -17,6 +19,13 @@ use crate::error::ClusterError;
 
 /// The most peers that a node pings to estimate its share of the cluster.
 const PING_LIMIT: usize = 64;
+/// Half of a larger cluster gives this many replies in about one of 500 samples.
+const SAMPLE_MAJORITY_COUNT: usize = 44;
+/// For this long after a failure, a node assumes that running peers have noticed the partition too.
+const SHORT_CHALLENGE_WINDOW: Duration = Duration::from_secs(1);
+const MIN_SHORT_ANSWER_TIMEOUT: Duration = Duration::from_millis(450);
+/// A node suspects a partition once one of this many nodes has failed.
+const PARTITION_DIVISOR: usize = 8;
 
 /// Adds a challenge to the registration of `node_id`, unless one is open, and returns the result.
 pub(super) async fn write_challenge(
@@ -35,14 +44,32 @@ pub(super) async fn write_challenge(
 impl Membership {
     /// Returns whether `peer` answers through the store, or `None` if this node cannot ask it.
     pub async fn challenge_peer(&self, peer: &Member) -> Option<bool> {
+        self.challenge_with_timeout(peer, get_answer_timeout).await
+    }
+
+    /// `get_timeout` gets the time that writing the challenge took.
+    async fn challenge_with_timeout(
+        &self,
+        peer: &Member,
+        get_timeout: fn(Duration) -> Duration,
+    ) -> Option<bool> {
         let (env, store, node_id) = (&self.node.env, &self.node.store, &peer.node_id);
         let start_time = Instant::now();
         let challenged = write_challenge(env, store, node_id).await.ok()?;
-        sleep(get_answer_timeout(start_time.elapsed())).await;
+        sleep(get_timeout(start_time.elapsed())).await;
         Some(read_registration(store, node_id).await.ok()? != challenged)
     }
 
-    /// Returns whether this node and the peers that it reaches are a minority, and `peer` still runs.
+    /// Returns whether so many nodes have just failed that they may run beyond a partition, and
+    /// challenge this node.
+    pub(super) fn expects_challenge(&self) -> bool {
+        let view = self.lock_view();
+        view.has_failure_within(4 * SHORT_CHALLENGE_WINDOW)
+            && view.count_members(|member| member.is_failed) * PARTITION_DIVISOR
+                >= view.count_members(|member| !member.is_terminated())
+    }
+
+    /// Returns whether this node and the peers that it reaches are no majority, and `peer` still runs (P3).
     /// A node that reaches no peer is isolated instead.
     pub async fn is_cut_off_from(&self, peer: &Member) -> bool {
         if peer.is_terminated() || self.list_peers(Member::is_live).is_empty() {
@@ -53,8 +80,23 @@ impl Membership {
         let pings: FuturesUnordered<_> = (members.iter())
             .map(|member| self.transport.ping(member, self.transport.get_probe_attempts()).boxed())
             .collect();
-        let required_count = members.len() / 2;
-        let reply_count = pings.filter_map(std::future::ready).take(required_count).count().await;
-        (1..required_count).contains(&reply_count) && self.challenge_peer(peer).await == Some(true)
+        let majority_count = match members.len() {
+            PING_LIMIT => SAMPLE_MAJORITY_COUNT,
+            count => count.div_ceil(2),
+        };
+        let reply_count = pings.filter_map(std::future::ready).take(majority_count).count().await;
+        if !(1..majority_count).contains(&reply_count) {
+            return false;
+        }
+        // Half of the nodes also remain after the loss of one of two zones, which must fail over quickly.
+        let is_short = reply_count >= members.len() / 2
+            && self.lock_view().has_failure_within(SHORT_CHALLENGE_WINDOW);
+        let get_timeout = if is_short { get_short_answer_timeout } else { get_answer_timeout };
+        self.challenge_with_timeout(peer, get_timeout).await == Some(true)
     }
+}
+
+/// Applies to a peer that [expects the challenge](Membership::expects_challenge).
+fn get_short_answer_timeout(latency: Duration) -> Duration {
+    MIN_SHORT_ANSWER_TIMEOUT.max(latency * 3)
 }

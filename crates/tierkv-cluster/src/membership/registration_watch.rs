@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_runtime::{Task, TaskClass};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use super::member::{Member, NodeState};
 use super::registration::Registration;
@@ -17,6 +17,8 @@ use super::{gossip, registry, upgrade};
 use crate::error::ClusterError;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Applies while the node expects a challenge with a short timeout (P3).
+const PARTITION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The timeout of a read is counted in steps, so that a pause of the process does not exhaust it.
 const TIMEOUT_STEP: Duration = Duration::from_millis(200);
 const TIMEOUT_STEP_COUNT: u32 = 5;
@@ -32,7 +34,7 @@ pub(crate) async fn poll_registration(membership: Arc<Membership>, stop_process:
     let mut was_expired = false;
     while !membership.is_stopped() {
         let start_time = membership.node.env.get_boot_instant();
-        let next_poll_time = Instant::now() + POLL_INTERVAL;
+        let poll_time = Instant::now();
         let check = check_registration(membership.clone(), stop_process.clone());
         let mut read = membership.node.env.spawn(TaskClass::Control, check);
         if !wait_for_read(&mut read).await
@@ -51,8 +53,18 @@ pub(crate) async fn poll_registration(membership: Arc<Membership>, stop_process:
             );
         }
         was_expired = is_expired;
-        sleep_until(next_poll_time).await;
+        wait_for_next_poll(&membership, poll_time).await;
     }
+}
+
+async fn wait_for_next_poll(membership: &Membership, poll_time: Instant) {
+    let wait_for_partition = async {
+        while !membership.expects_challenge() {
+            membership.failure_merged.notified().await;
+        }
+        sleep_until(poll_time + PARTITION_POLL_INTERVAL).await;
+    };
+    let _ = timeout_at(poll_time + POLL_INTERVAL, wait_for_partition).await;
 }
 
 /// Returns whether `read` finished before the timeout.

@@ -15,6 +15,7 @@ use super::local_health::LocalHealth;
 use super::member::Member;
 use super::registration_lease::RegistrationLease;
 use super::registry::StoredRegistration;
+use super::relay::RelayQueue;
 use super::view::View;
 use crate::hash::NodeKey;
 use crate::health::LinkHealth;
@@ -28,6 +29,8 @@ pub(crate) struct Membership {
     pub(super) view: Mutex<View>,
     pub(super) view_changed: Notify,
     pub link_health: LinkHealth,
+    pub(super) failure_merged: Notify,
+    pub(super) relay_queue: RelayQueue,
     /// For each namespace, the highest commit sequence that is known to have been published.
     known_sequences: Box<[AtomicU64]>,
 
@@ -63,6 +66,8 @@ impl Membership {
             view: Mutex::new(view),
             view_changed: Notify::new(),
             link_health: LinkHealth::default(),
+            failure_merged: Notify::new(),
+            relay_queue: RelayQueue::default(),
             known_sequences: node.list_namespaces().map(|_| AtomicU64::new(0)).collect(),
             health: Mutex::new(health),
             incarnation: CurrentIncarnation::default(),

@@ -4,16 +4,21 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use prost::encoding::message::encoded_len;
 use tierkv_format::NamespaceId;
+use tokio::time::Instant;
 
+use super::ejection_history::EjectionHistory;
 use super::member::Member;
 use crate::hash::{NodeKey, mix_hashes};
 use crate::transport::{MAX_BODY_BYTES, OwnerRecord, Update};
 
 /// Records are compared in this many buckets, so a digest has the same size in any cluster.
 pub(crate) const BUCKET_COUNT: usize = 64;
+/// The encoded length of [`Update::is_relayed`].
+const RELAY_FLAG_BYTES: usize = 2;
 
 pub(crate) struct View {
     members: BTreeMap<NodeKey, Arc<Member>>,
@@ -21,6 +26,9 @@ pub(crate) struct View {
     /// The XOR of the hashes of each bucket's records.
     digests: [u32; BUCKET_COUNT],
     member_change_count: u64,
+    ejections: EjectionHistory,
+    /// When a live member last became failed.
+    failure_time: Option<Instant>,
 }
 
 impl View {
@@ -30,6 +38,8 @@ impl View {
             owners: vec![None; namespace_count.into()],
             digests: [0; BUCKET_COUNT],
             member_change_count: 0,
+            ejections: EjectionHistory::default(),
+            failure_time: None,
         }
     }
 
@@ -44,6 +54,21 @@ impl View {
 
     pub fn get_member_change_count(&self) -> u64 {
         self.member_change_count
+    }
+
+    pub fn count_members(&self, filter: impl Fn(&Member) -> bool) -> usize {
+        self.members.values().filter(|member| filter(member)).count()
+    }
+
+    /// Returns how long the store must have ignored a node before it gives up its namespaces.
+    pub fn get_required_stall(&self) -> Duration {
+        let ejected_count = self.count_members(Member::is_ejected);
+        let eligible_count = self.count_members(Member::is_eligible);
+        self.ejections.get_required_stall(ejected_count, eligible_count, Instant::now())
+    }
+
+    pub fn has_failure_within(&self, duration: Duration) -> bool {
+        self.failure_time.is_some_and(|time| time.elapsed() < duration)
     }
 
     pub fn get_owner(&self, namespace: NamespaceId) -> Option<NodeKey> {
@@ -68,6 +93,12 @@ impl View {
         }
         for version in old_version.into_iter().chain([member.get_version()]) {
             self.toggle_digest(key, &version);
+        }
+        if let Some(old) = self.members.get(&key) {
+            self.ejections.record_change(old, &member, Instant::now());
+            if old.is_live() && member.is_failed {
+                self.failure_time = Some(Instant::now());
+            }
         }
         self.members.insert(key, Arc::new(member));
         self.member_change_count += 1;
@@ -106,8 +137,7 @@ impl View {
                 continue;
             }
             for member in self.members.values().filter(|member| get_bucket(member.key) == bucket) {
-                let record = member.to_record();
-                packer.reserve(encoded_len(1, &record)).members.push(record);
+                packer.add_member(member);
             }
             for record in self.owners.iter().skip(bucket).step_by(BUCKET_COUNT).flatten() {
                 packer.add_owner(*record);
@@ -135,6 +165,11 @@ pub(crate) struct UpdatePacker {
 }
 
 impl UpdatePacker {
+    pub fn add_member(&mut self, member: &Member) {
+        let record = member.to_record();
+        self.reserve(encoded_len(1, &record)).members.push(record);
+    }
+
     pub fn add_owner(&mut self, record: OwnerRecord) {
         self.reserve(encoded_len(2, &record)).owners.push(record);
     }
@@ -142,7 +177,7 @@ impl UpdatePacker {
     fn reserve(&mut self, byte_count: usize) -> &mut Update {
         if byte_count > self.free_bytes {
             self.updates.push(Update::default());
-            self.free_bytes = MAX_BODY_BYTES;
+            self.free_bytes = MAX_BODY_BYTES - RELAY_FLAG_BYTES;
         }
         self.free_bytes -= byte_count;
         self.updates.last_mut().expect("free_bytes is 0 until an update exists")

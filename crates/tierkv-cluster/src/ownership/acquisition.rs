@@ -17,7 +17,7 @@ use super::routing::LocalState;
 use super::state::Ownership;
 use super::witness::HeadError;
 use super::witness_change::{list_processes, maintain_witnesses};
-use super::{handover, revocation, rollback};
+use super::{handover, peer_sequences, revocation};
 use crate::hash::{NodeKey, hash_node_id};
 use crate::membership::{Member, NodeState};
 use crate::transport::{Body, NamespaceReport};
@@ -323,7 +323,7 @@ impl NamespaceManager {
                 }
             })?;
             if !has_running_process {
-                rollback::fetch_peer_sequences(ownership, namespace).await;
+                peer_sequences::fetch_peer_sequences(ownership, namespace).await;
             }
         }
         let _permit = ownership.acquisitions.acquire().await;

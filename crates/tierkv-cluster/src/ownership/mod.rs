@@ -8,6 +8,7 @@ mod handover;
 mod latest_commits;
 mod move_limiter;
 mod owned;
+mod peer_sequences;
 mod purge;
 mod revocation;
 mod rollback;

@@ -6,23 +6,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use futures::future::join_all;
 use tierkv_cache::CacheDirectory;
 use tierkv_engine::{Engine, RollbackGuard};
 use tierkv_format::NamespaceId;
 use tokio::time::sleep;
 
 use super::latest_commits::LatestCommit;
+use super::peer_sequences::fetch_peer_sequences;
 use super::state::Ownership;
 use crate::error::ClusterError;
-use crate::membership::{DirectoryHistory, LastProcess, Member, has_served_other_bucket};
-use crate::transport::{Attempts, Body, Revoke};
+use crate::membership::{DirectoryHistory, LastProcess, has_served_other_bucket};
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
-/// Outlasts the time for which peers ignore a new process.
-const PEER_ATTEMPTS: Attempts = Attempts::new(20, 100);
-/// The most peers that a claimant asks for their sequences.
-const PEER_LIMIT: usize = 64;
 
 /// All copies of a bucket share the state. With one for each location, nodes that have moved to a copy
 /// would serve the outdated original again.
@@ -88,25 +83,6 @@ pub(crate) fn restore_sequences(ownership: &Ownership, saved: SavedSequences) {
     }
     for (namespace, commit) in ownership.node.list_namespaces().zip(saved.latest_commits) {
         ownership.adopt_commit(namespace, commit);
-    }
-}
-
-/// Adopts the highest sequence of `namespace` that a live peer knows.
-pub(super) async fn fetch_peer_sequences(ownership: &Ownership, namespace: NamespaceId) {
-    let fetch_sequence = |peer: Arc<Member>| async move {
-        // Epoch 0 revokes nothing. Unlike `Inspect`, the request causes no head read.
-        let request = Body::Revoke(Revoke { namespace: namespace.into(), epoch: 0 });
-        let is_live =
-            || ownership.membership.get_member(peer.key).is_some_and(|peer| peer.is_live());
-        tokio::select! {
-            biased;
-            report = ownership.transport.get_report(&peer, request, PEER_ATTEMPTS) => report,
-            _ = ownership.placement.wait_for_layout(|_| !is_live()) => None,
-        }
-    };
-    let peers = ownership.node.sample(ownership.membership.list_peers(Member::is_live), PEER_LIMIT);
-    for report in join_all(peers.into_iter().map(fetch_sequence)).await.into_iter().flatten() {
-        ownership.observe_report(namespace, &report);
     }
 }
 

@@ -11,6 +11,7 @@ use super::failover_times::FailoverTimes;
 use super::latest_commits::LatestCommits;
 use super::move_limiter::MoveLimiter;
 use super::owned::{OwnedNamespace, WitnessPlan};
+use super::peer_sequences::SequenceRequests;
 use super::revocation::Supersessions;
 use super::routing::{Destination, LocalState, RouteTable};
 use super::witness_table::WitnessTable;
@@ -34,6 +35,7 @@ pub(crate) struct Ownership {
     pub(super) witness_table: WitnessTable,
     pub(super) latest_commits: LatestCommits,
     pub(super) failover_times: FailoverTimes,
+    pub(super) sequence_requests: SequenceRequests,
     pub(super) supersessions: Supersessions,
     pub(super) standby_namespaces: Mutex<Vec<NamespaceId>>,
     pub(super) acquisitions: Semaphore,
@@ -59,6 +61,7 @@ impl Ownership {
             plan_version: AtomicU64::new(0),
             witness_table: WitnessTable::new(namespace_count),
             latest_commits: LatestCommits::new(namespace_count),
+            sequence_requests: SequenceRequests::default(),
             failover_times: FailoverTimes::new(namespace_count),
             supersessions: Supersessions::default(),
             standby_namespaces: Mutex::default(),

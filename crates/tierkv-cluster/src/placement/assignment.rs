@@ -120,7 +120,7 @@ pub(crate) struct PlacementNodes {
 
 impl PlacementNodes {
     pub fn new(members: &[Arc<Member>]) -> Self {
-        let mut members: Vec<_> = members.iter().collect();
+        let mut members: Vec<_> = members.iter().filter(|member| !member.is_entry_only).collect();
         members.sort_by_key(|member| (member.joined_ms, member.key));
         let hash_zone = |member: &&Arc<Member>| xxhash_rust::xxh3::xxh3_64(member.zone.as_bytes());
         Self {

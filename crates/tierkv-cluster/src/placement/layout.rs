@@ -1,6 +1,7 @@
 //! What follows from the members: the target of each namespace, and this node's neighbors.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tierkv_format::NamespaceId;
 use tokio::time::Instant;
@@ -20,6 +21,8 @@ pub(crate) struct Layout {
     pub monitored: Vec<NodeKey>,
     pub live_count: usize,
     pub creation_time: Instant,
+    /// The time for which further changes are collected. It is zero unless several nodes have just joined.
+    pub join_delay: Duration,
 }
 
 impl Layout {
@@ -31,6 +34,7 @@ impl Layout {
             monitored: Vec::new(),
             live_count: 0,
             creation_time: Instant::now(),
+            join_delay: Duration::ZERO,
         }
     }
 

@@ -1,6 +1,7 @@
 //! Computes the layout from the members, only when they have changed.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::time::Instant;
 
@@ -9,6 +10,9 @@ use super::layout::Layout;
 use super::witness_selection::{choose_monitors, choose_witnesses, list_candidates};
 use crate::local_node::LocalNode;
 use crate::membership::{Member, Membership, NodeState};
+
+/// The cost of a layout grows with the cluster, so a large one computes fewer while it starts.
+const JOIN_DELAY_PER_NODE: Duration = Duration::from_millis(1);
 
 pub(crate) struct Planner {
     node: Arc<LocalNode>,
@@ -38,8 +42,12 @@ impl Planner {
         let node = &self.node;
         let members: Vec<_> = membership.lock_view().list_members().cloned().collect();
         let mut nodes = PlacementNodes::new(&members);
+        let mut join_delay = Duration::ZERO;
         if let Some((_, layout)) = &self.latest {
             nodes.reuse_standbys(&layout.nodes);
+            if nodes.get_keys().len() > layout.nodes.get_keys().len() + 1 {
+                join_delay = JOIN_DELAY_PER_NODE * nodes.get_keys().len() as u32;
+            }
         }
         let primaries = self.primaries.apply_join_order(nodes.get_keys());
         let ring: Vec<_> = members.iter().filter(|member| member.is_eligible()).cloned().collect();
@@ -49,8 +57,9 @@ impl Planner {
                 && choose_monitors(peer, &ring).iter().any(|witness| witness.key == node.key)
         };
         // Only an operator could revoke an owner without witnesses, so degraded nodes are better than none.
-        let is_degraded =
-            |peer: &&Arc<Member>| matches!(peer.state, NodeState::ClockSkewed | NodeState::Slow);
+        let is_degraded = |peer: &&Arc<Member>| {
+            matches!(peer.state, NodeState::ClockSkewed | NodeState::Slow) && !peer.is_entry_only
+        };
         let degraded_peers: Vec<_> = live_peers.clone().filter(is_degraded).cloned().collect();
         let witness_candidates = match ring.iter().any(|member| member.key != node.key) {
             _ if is_isolated => &[][..],
@@ -69,6 +78,7 @@ impl Planner {
             monitored: live_peers.clone().filter(is_monitored).map(|peer| peer.key).collect(),
             live_count: live_peers.count() + 1,
             creation_time: Instant::now(),
+            join_delay,
         }
     }
 }

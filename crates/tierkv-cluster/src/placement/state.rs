@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tierkv_format::NamespaceId;
 use tokio::sync::{Notify, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep_until};
 
 use super::layout::Layout;
 use crate::hash::NodeKey;
@@ -57,16 +57,19 @@ impl Placement {
         }
     }
 
-    /// Waits until the members have not changed for `settle_time`, or for ten times as long.
+    /// Waits until the members have not changed for `settle_time`, or for ten times as long. Both
+    /// times grow while many nodes join.
     pub async fn wait_for_stable_layout(&self, settle_time: Duration) {
-        let wait = async {
-            while let Some(remaining) =
-                settle_time.checked_sub(self.get_layout().creation_time.elapsed())
-                && !remaining.is_zero()
-            {
-                sleep(remaining).await;
+        let (start_time, mut join_delay) = (Instant::now(), Duration::ZERO);
+        loop {
+            let layout = self.get_layout();
+            join_delay = join_delay.max(layout.join_delay);
+            let duration = settle_time + 2 * join_delay;
+            let end_time = (layout.creation_time + duration).min(start_time + duration * 10);
+            if Instant::now() >= end_time {
+                return;
             }
-        };
-        let _ = timeout(settle_time * 10, wait).await;
+            sleep_until(end_time).await;
+        }
     }
 }

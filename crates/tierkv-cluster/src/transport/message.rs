@@ -44,7 +44,7 @@ pub(crate) struct Message {
     pub sequence: u64,
     #[prost(
         oneof = "Body",
-        tags = "4, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 55, 56, 70, 71, 72, 73, 74"
+        tags = "4, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 55, 56, 70, 71, 72, 73, 74, 80, 81"
     )]
     pub body: Option<Body>,
 }
@@ -107,6 +107,23 @@ pub(crate) enum Body {
     MeasureUsage(()),
     #[prost(message, tag = "74")]
     Usage(crate::clients::NodeUsage),
+    #[prost(message, tag = "80")]
+    FetchReports(NamespaceList),
+    #[prost(message, tag = "81")]
+    Reports(ReportList),
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub(crate) struct NamespaceList {
+    #[prost(uint32, repeated, tag = "1")]
+    pub namespaces: Vec<u32>,
+}
+
+/// One report for each namespace of a [`NamespaceList`].
+#[derive(Clone, PartialEq, prost::Message)]
+pub(crate) struct ReportList {
+    #[prost(message, repeated, tag = "1")]
+    pub reports: Vec<NamespaceReport>,
 }
 
 /// Keys whose watch has ended with its connection.
@@ -271,6 +288,9 @@ pub(crate) struct Update {
     pub members: Vec<MemberRecord>,
     #[prost(message, repeated, tag = "2")]
     pub owners: Vec<OwnerRecord>,
+    /// The recipient passes on the records that are new to it.
+    #[prost(bool, tag = "3")]
+    pub is_relayed: bool,
 }
 
 /// Asks for the records of the buckets whose digests differ.
@@ -322,6 +342,8 @@ pub(crate) struct MemberRecord {
     /// that it last saw. Earlier releases read that as an empty record.
     #[prost(fixed64, tag = "45")]
     pub lost_cache_location: u64,
+    #[prost(bool, tag = "46")]
+    pub is_entry_only: bool,
 }
 
 /// The part of a registration that is not gossiped.

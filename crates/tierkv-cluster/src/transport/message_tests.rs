@@ -57,6 +57,7 @@ fn generate_body() -> impl Strategy<Value = Body> {
         any::<(u32, u64)>()
             .prop_map(|(namespace, epoch)| Body::Revoke(Revoke { namespace, epoch })),
         (0..1000usize).prop_map(|index| Body::Update(Update {
+            is_relayed: index % 2 == 0,
             members: vec![Member::for_test(index, "a").to_record()],
             owners: vec![OwnerRecord { namespace: 1, sequence: 2, owner: 3 }],
         })),
@@ -124,6 +125,7 @@ fn largest_messages_fit_one_datagram() {
         sequence: maximum,
     };
     let member = MemberRecord {
+        is_entry_only: true,
         supported_feature_bits: u64::MAX,
         node_id: "n".repeat(MAX_NAME_BYTES),
         zone: "z".repeat(MAX_NAME_BYTES),

@@ -16,8 +16,8 @@ pub(crate) use self::message::LostWatchList;
 pub use self::message::SlownessMetrics;
 pub(crate) use self::message::{
     Body, Codec, Confirm, ConfirmEntry, MAX_BODY_BYTES, MAX_DATAGRAM_BYTES, MAX_ROUND_NAMESPACES,
-    MemberRecord, Message, MessageVersion, NamespaceReport, OwnerRecord, Pong, Predecessor,
-    RegistrationDetails, Revoke, SyncRequest, Update, Verdict, Votes,
+    MemberRecord, Message, MessageVersion, NamespaceList, NamespaceReport, OwnerRecord, Pong,
+    Predecessor, RegistrationDetails, ReportList, Revoke, SyncRequest, Update, Verdict, Votes,
 };
 pub use self::network::{MemoryNetwork, Network, NetworkFaults, PeerStream, Socket, UdpNetwork};
 pub(crate) use self::rpc::{Attempts, Transport};

@@ -318,3 +318,25 @@ async fn collector_does_not_claim_a_restored_namespace() {
     })
     .await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn store_stalls_that_move_between_groups_of_nodes_stop_causing_takeovers() {
+    for stall in [SECOND * 3 / 2, 5 * SECOND] {
+        check_rule("unbounded_ejections", async || {
+            let (cluster, mut takeover_counts) = (TestCluster::start(1, 15).await, Vec::new());
+            for step in 0..20 {
+                let group =
+                    Vec::from_iter((step % 5..15).step_by(5).map(|index| cluster.get_node(index)));
+                let rule = FaultRule::new(Fault::Timeout);
+                group.iter().for_each(|node| node.store_client.set_client_faults([rule.clone()]));
+                sleep(stall).await;
+                group.iter().for_each(|node| node.store_client.clear_faults());
+                sleep(SECOND / 2).await;
+                takeover_counts.push(cluster.count_takeovers());
+            }
+            // Each group has stalled once by step 4.
+            takeover_counts[19] > takeover_counts[4]
+        })
+        .await;
+    }
+}

@@ -102,12 +102,24 @@ async fn minority_takes_no_namespace_from_a_running_node() {
     check_partition(&cluster, &cluster.list_witnesses(0)[..2]).await;
 }
 
-/// Known issue: journal/bugs/cut-off-nodes-take-namespaces.md
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "namespaces were taken from running nodes")]
-async fn known_bug_one_of_two_equal_zones_takes_no_namespace_from_a_running_node() {
+async fn one_of_two_equal_zones_takes_no_namespace_from_a_running_node() {
     for side in [[0, 2, 4, 6], [1, 3, 5, 7]] {
         check_partition(&start_in_two_zones(8).await, &side).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn equal_halves_take_no_namespace_and_converge_afterwards() {
+    for node_count in [4, 6, 20] {
+        let cluster = start_in_two_zones(node_count).await;
+        let (side, takeover_count) =
+            (Vec::from_iter((0..node_count).step_by(2)), cluster.count_takeovers());
+        check_partition(&cluster, &side).await;
+        assert_eq!(cluster.count_takeovers(), takeover_count, "node_count: {node_count}");
+        cluster.network.heal();
+        let duration = cluster.wait_until_converged().await;
+        assert!(duration < 10 * SECOND, "{duration:?}");
     }
 }
 

@@ -47,6 +47,20 @@ async fn node_with_a_new_disk_refuses_a_restored_bucket_that_its_peers_recognize
     expect_rollback_errors(&cluster).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn new_node_asks_peers_about_many_restored_namespaces_at_once() {
+    let cluster = TestCluster::create(1, 60).await;
+    let backup = cluster.copy_bucket();
+    cluster.start_nodes([0]).await;
+    cluster.execute_everywhere(0, Request::Increment, Some(1)).await;
+    cluster.shut_down_node(0).await;
+    cluster.restore_bucket(backup);
+    cluster.start_node(0).await;
+    cluster.start_node(1).await;
+    expect_rollback_errors(&cluster).await;
+    assert_eq!(cluster.count_takeovers(), 0);
+}
+
 /// Returns a cluster without nodes on another store, which has the objects of `original`. The two
 /// share the network, and the disk of node 2.
 async fn create_copy(original: &TestCluster, objects: Vec<(String, Bytes)>) -> TestCluster {

@@ -7,7 +7,7 @@ use tierkv_store::{Fault, FaultRule, Method};
 use tokio::time::{Instant, sleep};
 
 use crate::client::{Reply, Request};
-use crate::harness::{SECOND, TestCluster};
+use crate::harness::{SECOND, TestCluster, wait_until};
 
 /// Runs `future` while each of `node_indexes` gets a write for one of its namespaces every 50 ms.
 async fn run_with_writes<T>(
@@ -119,4 +119,18 @@ async fn node_whose_store_access_flaps_stops_getting_namespaces_back() {
     run_with_writes(&cluster, 0..1, flap).await;
     let new_count = cluster.count_takeovers() - takeover_count;
     assert!((3..=18).contains(&new_count), "{new_count} takeovers");
+}
+
+#[tokio::test(start_paused = true)]
+async fn zone_that_loses_the_store_fails_over_within_six_seconds() {
+    let mut cluster = TestCluster::create(1, 54).await;
+    cluster.configure_node = |index, config| config.zone = format!("zone{}", index / 6);
+    cluster.start_nodes(0..18).await;
+    (0..6).for_each(|index| cluster.cut_off_store(index));
+    let count_owned =
+        || (6..18).map(|index| cluster.list_owned_namespaces(index).len()).sum::<usize>();
+    let failover = wait_until("the failover", || count_owned() == 54);
+    let duration = run_with_writes(&cluster, 0..6, failover).await;
+    println!("failover time: {duration:?}");
+    assert!(duration <= 6 * SECOND);
 }

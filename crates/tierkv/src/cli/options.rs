@@ -135,6 +135,9 @@ pub struct ServeOptions {
     /// Failure domain, such as an availability zone
     #[arg(long)]
     pub zone: Option<String>,
+    /// Only forward requests, and own no namespace
+    #[arg(long)]
+    pub entry_only: bool,
     /// State that the platform ends a node's process before it starts another with the same ID
     #[arg(long)]
     pub presume_exit: bool,

@@ -59,10 +59,12 @@ impl Classification {
 }
 
 /// Returns whether `local` may be, or stay, ejected. If too many nodes eject themselves at once,
-/// those with the highest keys return.
+/// those with the highest keys return. Nodes without the store use up the limit too (P2).
 pub(super) fn may_eject(local: &Member, live_peers: &[Arc<Member>]) -> bool {
     let has_precedence = |peer: &&Arc<Member>| {
-        peer.state == NodeState::Slow && (local.state != NodeState::Slow || peer.key < local.key)
+        peer.is_ejected()
+            && (local.state != NodeState::Slow
+                || (peer.state == NodeState::Slow && peer.key < local.key))
     };
     let limit = ((live_peers.len() + 1) / NODES_PER_EJECTION).max(1);
     live_peers.iter().filter(has_precedence).count() < limit

@@ -16,6 +16,7 @@ use self::reachability::{Reachability, TrafficSample};
 use self::sampler::Sampler;
 use self::window::Window;
 use super::context::HealthContext;
+use super::detector::ADMISSION_TIME;
 use crate::membership::Member;
 use crate::transport::SlownessMetrics;
 
@@ -62,8 +63,12 @@ pub(crate) async fn watch_slowness(context: Arc<HealthContext>) {
         let is_supported =
             context.node.engine.get_features() != FeatureSet::EMPTY && peers.len() >= 2;
         let neighbors = if is_supported { list_neighbors(&local, peers) } else { Vec::new() };
-        let interval =
-            sampler.sample_interval(&neighbors, !window.are_neighbors_overloaded()).await;
+        // Nodes that join together drop each other's first pings, which is no packet loss.
+        let layout = context.placement.get_layout();
+        let are_nodes_joining = context.node.start_time.elapsed() < ADMISSION_TIME
+            || (!layout.join_delay.is_zero() && layout.creation_time.elapsed() < ADMISSION_TIME);
+        let allows_bursts = !window.are_neighbors_overloaded() && !are_nodes_joining;
+        let interval = sampler.sample_interval(&neighbors, allows_bursts).await;
 
         let (traffic, now) = (sample_traffic(&context), Instant::now());
         let disk_cache = &context.node.engine.get_tree_context().disk_cache;

@@ -122,6 +122,7 @@ impl ServeOptions {
         Ok(ClusterConfig {
             zone: self.zone.clone().unwrap_or_default(),
             cache_location: self.identify_cache_location()?,
+            entry_only: self.entry_only,
             presume_exit: self.presume_exit,
             outage_read_limit: self.outage_read_limit,
             heartbeat_interval: self.heartbeat_interval.into(),

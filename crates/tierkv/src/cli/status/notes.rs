@@ -15,6 +15,8 @@ const MAX_PACKET_LOSS_RATIO: f64 = 0.01;
 const MAX_ROUND_TRIP_SECONDS: f64 = 0.01;
 const MAX_COMPACTION_DEBT: f64 = 0.5;
 const MAX_CONNECTION_RATIO: f64 = 0.9;
+/// The namespaces of the busiest node over the mean.
+const MAX_LOAD_RATIO: f64 = 1.25;
 const MAX_NAMESPACE_NOTE_COUNT: usize = 24;
 
 fn exceeds_limit(value: &Value, limit: f64) -> bool {
@@ -182,6 +184,17 @@ fn find_lifecycle_note(report: &Report) -> Option<&'static str> {
     )
 }
 
+fn find_balance_note(namespace_count: usize, node_count: usize) -> Option<String> {
+    let max_count = namespace_count.div_ceil(node_count.max(1));
+    let load_ratio = (max_count * node_count) as f64 / namespace_count as f64;
+    (load_ratio > MAX_LOAD_RATIO).then(|| {
+        format!(
+            "{namespace_count} namespaces cannot be balanced over {node_count} nodes: the busiest owns \
+             {load_ratio:.1} times the mean. Use fewer, larger nodes, or a cluster with more namespaces."
+        )
+    })
+}
+
 pub fn list_notes(report: &Report) -> Vec<String> {
     let mut notes: Vec<_> = report.nodes.iter().flat_map(list_node_notes).collect();
     let mut namespace_notes = report.namespaces.iter().flat_map(list_namespace_notes);
@@ -189,6 +202,8 @@ pub fn list_notes(report: &Report) -> Vec<String> {
     if let count @ 1.. = namespace_notes.count() {
         notes.push(format!("Further notes on namespaces: {count}. See --json."));
     }
+    let owners = report.nodes.iter().filter(|node| node.state == "active" && !node.is_entry_only);
+    notes.extend(find_balance_note(report.namespaces.len(), owners.count()));
     notes.extend(find_lifecycle_note(report).map(String::from));
     if report.is_upgrade_pending {
         notes.push(
@@ -198,4 +213,20 @@ pub fn list_notes(report: &Report) -> Vec<String> {
         );
     }
     notes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn balance_note_needs_a_node_far_above_the_mean() {
+        for (namespace_count, node_count) in
+            [(0, 0), (480, 0), (1, 1), (16, 3), (480, 119), (480, 240)]
+        {
+            assert_eq!(find_balance_note(namespace_count, node_count), None);
+        }
+        assert!(find_balance_note(480, 400).unwrap().contains("1.7 times"));
+        assert!(find_balance_note(1, 3).unwrap().contains("3.0 times"));
+    }
 }

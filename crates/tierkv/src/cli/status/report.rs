@@ -44,6 +44,7 @@ pub struct NodeReport {
     /// The member's state, or `unreachable`.
     pub state: String,
     pub error: Option<String>,
+    pub is_entry_only: bool,
     pub has_abandoned_cache: bool,
     pub has_blocking_predecessor: bool,
     #[serde(flatten)]
@@ -136,6 +137,7 @@ impl NodeReport {
             zone,
             state,
             error,
+            is_entry_only: reply.member["is_entry_only"] == true,
             has_abandoned_cache,
             has_blocking_predecessor,
             rates,
