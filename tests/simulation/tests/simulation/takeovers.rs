@@ -12,7 +12,9 @@ use tierkv_simulation::world::World;
 use tierkv_store::{Fault, Method};
 use tokio::time::sleep;
 
-use crate::stage::{SECOND, Stage, check_rule, create_parameters, create_rule, expect_success};
+use crate::stage::{
+    SECOND, Stage, check_rule, check_scenario, create_parameters, create_rule, expect_success,
+};
 
 /// A standby's subscription causes a flush, which adds swaps and leaves a successor without the row.
 fn create_parameters_without_standbys(node_count: usize) -> Parameters {
@@ -107,13 +109,17 @@ fn late_activation_reply_does_not_undo_a_revocation() {
             stage.write_at(successor).await;
         }
         // If its witness kept the store, the claimant would give the namespace up for that reason.
-        (0..4).filter(|index| *index != successor).for_each(|index| stage.cut_off_store(index));
+        (0..world.machines.len())
+            .filter(|index| *index != successor)
+            .for_each(|index| stage.cut_off_store(index));
         for _ in 0..40 {
             stage.read_at(claimant).await;
             sleep(SECOND / 10).await;
         }
     }
-    check_rule("stateless_consent", create_parameters_without_standbys(4), run);
+    // Of four nodes only half remain, so a challenge delays the second claim (P3).
+    check_scenario(create_parameters_without_standbys(4), run);
+    check_rule("stateless_consent", create_parameters_without_standbys(5), run);
 }
 
 /// A node takes a namespace over between two commands of one pipeline.
