@@ -33,7 +33,7 @@ A store read costs about ten times the CPU time of an SSD read. So a node withou
 ## Submission
 
 Neither io_uring nor `RWF_NOWAIT` keeps a direct read of a file from sleeping for a request of the device. A limit on the node's own reads assumes that it has the device to itself.
-Stopping when the oldest read is late misses the first read after another process has filled the queue. So each event loop passes its reads to a thread.
+Stopping when the oldest read is late misses the first read after another process has filled the queue. So each event loop passes its reads to a thread, [unless one has just completed](ssd-fetch-latency.md#who-submits).
 
 `IOSQE_ASYNC` would be shorter, and cost no latency in the roofline program (p50 0.91 against 1.03 ms, one run on a busy machine). But it does not cover Linux AIO,
 submits each read separately, and its workers cannot be given the short time slice with which they would preempt a busy loop.

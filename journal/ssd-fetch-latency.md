@@ -55,4 +55,31 @@ We had guessed that the [submission thread](disk-stalls.md#submission) costs abo
 In one separate run each, the four changes with the thread had a p50 of 1.76 ms, a p99 of 13.0 ms and a write p99 of 224 ms on 4.94 cores. With neither, those were 0.84, 4.4 and 198 ms on 4.69 cores.
 The first also made 4.3 SSD reads for each fetch instead of 3.6, probably because a sampled RAM cache warms more slowly.
 
-Not tried: submitting on the loop while reads complete promptly, and on the thread otherwise; and AIO, whose completions do not wake the thread as those of io_uring do.
+## Who submits
+
+460,000 operations/s on three nodes of two cores, on the direct port and before replicas existed. Three alternating runs of 10 s on an idle machine with 32 AMD EPYC cores; times in ms.
+
+| Submission | Fetch p50 | p90 | p99 |
+|---|---|---|---|
+| By the thread | 2.36, 8.18, 3.80 | 10.3, 17.3, 16.9 | 19, 27, 36 |
+| By the thread with AIO, whose completions do not wake it | 2.62, 1.92, 1.17 | 16.5, 7.5, 5.0 | 26, 14, 18 |
+| By the loop, which a stall then blocks | 0.94, 1.15, 0.91 | 2.4, 14.5, 1.4 | 25, 36, 2.5 |
+| **By the loop within 2 ms of a completed read's submission, and below 32 reads in flight** | 1.08, 0.92, 0.95 | 13.9, 1.5, 1.8 | 37, 14, 17 |
+
+The chosen rule needs two kernel queues, because a blocked submission holds the lock of its io_uring. The loop can still block if other I/O fills the device's queue within those 2 ms.
+
+We had blamed the thread for the p99 too, but every variant misses 5 ms. Three later pairs of runs, with replicas, compared the disk with tmpfs. A separate process read one page of the disk each millisecond.
+Another benchmark ran beside them and the host was contended, so only the comparison holds:
+
+| Cache on | Fetch p99 | That process's p99 | Server cores, of 6 |
+|---|---|---|---|
+| The disk | Timeouts, 326, 260 | 4,452, 54, 136 | 4.9, 5.7, 5.7 |
+| tmpfs | 47, 17, 7 | 3.8, 2.2, 3.2 | 5.8, 5.9, 5.9 |
+
+So the one virtual disk delays other processes too at this load, and without it the cores are nearly saturated. Single slow fetches were not traced.
+
+## Fifteen minutes
+
+`tierkv bench tiers --direct --steady-phases 15 --duration 60s --backfill-size 0` ran once at `40479ef6`. All its processes shared four cores and the disk of a busy machine. No request failed.
+Disk reads stayed at 88 to 90 for each fetch, and SSD writes at 0.38 to 0.43 TB per node and day after the first minute. A minute's p99 was 5 to 110 ms, against the roofline's 3 to 48; the median ratios were 1.79 at p50 and 1.21 at p99.
+The nodes bypassed the disk 26 times, and the last minute still had no store read.
