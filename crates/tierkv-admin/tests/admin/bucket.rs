@@ -8,8 +8,8 @@ use tierkv_admin::{Admin, RepairOptions};
 use tierkv_cache::{DiskCache, MetadataCache, RowCache};
 use tierkv_engine::{
     Activation, ClusterSettings, Engine, EngineConfig, ErasureState, Namespace, PeerPurger,
-    ReadError, RowFilter, Source, Ticket, Transaction, WriteRequest, initialize_cluster,
-    read_cluster_record, read_head,
+    ReadError, RowFilter, Source, Ticket, Transaction, WriteError, WriteRequest,
+    initialize_cluster, read_cluster_record, read_head,
 };
 use tierkv_format::{Expiry, Key, KeyHasher, NamespaceId, RecordKind};
 use tierkv_runtime::{Env, MemoryPool};
@@ -278,13 +278,17 @@ impl NamedProcess {
     /// Returns whether an import drops `key` from a source of `time_ms`.
     pub async fn is_deleted_since(&self, key: &str, time_ms: u64) -> bool {
         let source = Source { time_ms, accepts_lost_deletes: true, ..Source::default() };
+        self.is_dropped_from(key, source).await.unwrap()
+    }
+
+    pub async fn is_dropped_from(&self, key: &str, source: Source) -> Result<bool, WriteError> {
         let mut request = self.create_request(key, move |transaction, key| {
             let filter = transaction.filter_row(key, source, std::iter::empty());
             vec![u8::from(filter == RowFilter::Deleted)]
         });
         let key = self.hasher.hash_key(key.as_bytes());
         self.namespace.declare_imported_row(&mut request, key, source, std::iter::empty());
-        self.namespace.submit(request).wait().await.unwrap().reply == [1]
+        Ok(self.namespace.submit(request).wait().await?.reply == [1])
     }
 
     pub fn submit_request(

@@ -148,6 +148,11 @@ async fn drop_of_a_log_refuses_only_the_keys_that_it_erased() {
         assert_eq!(count_refusals(&owner, "erased", 3).await, 3);
         assert_eq!(count_refusals(&owner, "other", 100).await, 0);
         assert!(plan.contains("--end-erase-blocks"), "{plan}");
+        tokio::time::sleep(std::time::Duration::from_secs(60)).await;
+        let source =
+            tierkv_engine::Source { time_ms: owner.namespace.get_time_ms(), ..Default::default() };
+        let error = owner.is_dropped_from("erased:0", source).await.unwrap_err();
+        assert!(error.to_string().contains("dropped records of ERASE"), "{error}");
     }
 }
 

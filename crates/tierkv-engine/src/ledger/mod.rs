@@ -191,7 +191,18 @@ impl Ledger {
     /// Returns the time from which deletions apply to the rows of `source`. Call it after loading
     /// the entries, because compaction drops those below the floor.
     pub fn get_cutoff_ms(&self, source: Source, now_ms: u64) -> Result<u64, SourceError> {
-        self.timeline.lock().get_cutoff_ms(source, now_ms, self.get_max_skew_ms())
+        let has_lost_block = (self.get_block_start_ms(now_ms))
+            .is_some_and(|start_ms| self.lost_erasures.has_repair_since(start_ms));
+        let timeline = self.timeline.lock();
+        let cutoff_ms = timeline.get_cutoff_ms(source, now_ms, self.get_max_skew_ms())?;
+        // This namespace's own rows from above the floor follow the repair, so none is erased (B7).
+        if has_lost_block
+            && !source.accepts_lost_deletes
+            && timeline.find_included_batch(source) == 0
+        {
+            return Err(SourceError::LostErasures);
+        }
+        Ok(cutoff_ms)
     }
 
     /// Fails unless every deletion that became visible from `cutoff_ms` on has an entry.

@@ -105,6 +105,11 @@ pub enum SourceError {
          start a new import, which replaces those writes"
     )]
     UnknownWrites,
+    #[error(
+        "the source may hold erased keys, because a repair has dropped records of ERASE; repeat those \
+         erasures and run `tierkv repair --end-erase-blocks`, or pass --accept-lost-deletes"
+    )]
+    LostErasures,
 }
 
 pub(super) struct Timeline {
