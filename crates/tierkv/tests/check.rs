@@ -54,7 +54,7 @@ fn outage_is_survived_through_the_endpoint() {
 #[ignore = "runs a cluster for 60 s"]
 fn outage_with_hung_requests_is_survived() {
     run_check(
-        "--scenario outage --direct --outage timeout --nodes 1 --duration 20s --write-rate 2000 --read-rate 2000 --write-queue-limit 16MB --node-arg=--threads=2",
+        "--scenario outage --outage timeout --nodes 1 --duration 20s --write-rate 2000 --read-rate 2000 --write-queue-limit 16MB --node-arg=--threads=2",
     );
 }
 

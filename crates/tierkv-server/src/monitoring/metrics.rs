@@ -190,7 +190,7 @@ impl WorkerMetrics {
         self.reads_behind_commits.add_histogram(&other.reads_behind_commits);
     }
 
-    /// Returns the reads that this node received on the non-cluster endpoint.
+    /// Returns the reads that this node has forwarded.
     pub(super) fn sum_forwarded_reads(&self) -> Histogram {
         let mut total = Histogram::default();
         for (_, by_tier) in
@@ -231,8 +231,8 @@ pub(crate) struct LatencyRecorder<'a> {
     bucket_index: usize,
     is_slow: bool,
     has_logged: bool,
-    /// An earlier reply was that of a write, so the following ones have waited for its commit.
-    is_behind_commit: bool,
+    /// When the reply to a write last left the connection. The commands that had arrived waited for its commit.
+    pub write_reply_time: Option<Instant>,
 }
 
 impl<'a> LatencyRecorder<'a> {
@@ -250,7 +250,7 @@ impl<'a> LatencyRecorder<'a> {
             bucket_index,
             is_slow,
             has_logged,
-            is_behind_commit: false,
+            write_reply_time: None,
         }
     }
 
@@ -278,11 +278,12 @@ impl<'a> LatencyRecorder<'a> {
         }
         match tier_index {
             NONE_TIER_INDEX => return,
-            COMMIT_TIER_INDEX => self.is_behind_commit = true,
+            COMMIT_TIER_INDEX => self.write_reply_time = Some(self.now),
             FORWARDED_TIER_INDEX if !is_read_command(label.command_index.into()) => {
-                self.is_behind_commit = true
+                self.write_reply_time = Some(self.now)
             }
-            _ if self.is_behind_commit => {
+            // The entry node counts a forwarded read.
+            _ if self.batch_start_time < self.write_reply_time && self.client.user.is_some() => {
                 let histogram = &mut self.metrics.reads_behind_commits;
                 histogram.sum_us += self.duration_us;
                 histogram.bucket_counts[self.bucket_index] += 1;

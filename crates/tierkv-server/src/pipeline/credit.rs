@@ -11,8 +11,8 @@ pub(crate) struct CreditLimits {
     pub total_bytes: usize,
     /// Replaces `total_bytes` for the commands before a waiting write, which could become too old.
     pub urgent_bytes: usize,
-    /// The connection's first command gets credit in any case, so that it always progresses.
-    pub admits_first_command: bool,
+    /// The same for the leading commands whose replies fit it, so that later replies cannot starve them.
+    pub leading_bytes: usize,
     /// A command that needs more waits for memory until its deadline.
     pub max_reply_bytes: usize,
 }
@@ -36,23 +36,25 @@ impl Credit {
         MIN_CREDIT_BYTES.max(self.reply_bytes + self.reply_bytes / 16)
     }
 
-    /// Returns the credit for command `number`, whose reply had `known_bytes` or else 0.
+    /// Returns the credit for command `number`, whose reply had `known_bytes` or else 0, and leaves
+    /// after `earlier_count` others.
     #[inline]
     pub fn find_credit(
         &mut self,
         number: CommandNumber,
-        is_first: bool,
+        earlier_count: usize,
         known_bytes: u32,
     ) -> Option<u32> {
-        let CreditLimits { total_bytes, urgent_bytes, .. } = self.limits;
-        let limit_bytes = if number < self.urgent_end_number { urgent_bytes } else { total_bytes };
-        self.is_exhausted |=
-            self.reserved_bytes >= limit_bytes && !(is_first && self.limits.admits_first_command);
         let byte_count = match known_bytes as usize {
             0 => self.get_estimate_bytes(),
             // The row may grow until the next attempt.
             byte_count => byte_count + byte_count / 16,
         };
+        let CreditLimits { total_bytes, urgent_bytes, leading_bytes, .. } = self.limits;
+        let limit_bytes = if number < self.urgent_end_number { urgent_bytes } else { total_bytes };
+        let is_leading = earlier_count * byte_count < leading_bytes
+            && (earlier_count == 0 || self.reserved_bytes < leading_bytes);
+        self.is_exhausted |= self.reserved_bytes >= limit_bytes && !is_leading;
         (!self.is_exhausted).then(|| byte_count.min(self.limits.max_reply_bytes) as u32)
     }
 }

@@ -198,11 +198,16 @@ impl<T> Pipeline<T> {
     #[inline]
     fn find_credit(&mut self, number: CommandNumber, progress_time: Instant) -> Option<u32> {
         let index = (number - self.first_number) as usize;
+        // The earlier parts of a command are not answered before its last one.
         let is_first =
             self.find_first_unfinished() == index && self.in_place_number < Some(self.first_number);
         let command = &mut self.commands[index];
         let credit_bytes = match command.access.needs_credit() {
-            true => self.credit.find_credit(number, is_first, command.credit_bytes),
+            true => self.credit.find_credit(
+                number,
+                if is_first { 0 } else { index },
+                command.credit_bytes,
+            ),
             false => Some(0),
         };
         if credit_bytes.is_none() {

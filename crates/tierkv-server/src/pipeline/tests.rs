@@ -37,7 +37,7 @@ impl Environment<u64> for Node {
         CreditLimits {
             total_bytes,
             urgent_bytes: total_bytes,
-            admits_first_command: true,
+            leading_bytes: 1,
             max_reply_bytes: 1 << 20,
         }
     }

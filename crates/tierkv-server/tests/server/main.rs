@@ -41,6 +41,7 @@ mod ports;
 mod proxy;
 mod proxy_deadlines;
 mod proxy_limits;
+mod proxy_memory;
 mod scripts;
 mod security;
 mod slow_disk;

@@ -235,6 +235,24 @@ async fn read_behind_an_unanswered_write_is_counted_on_both_ports() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn writes_of_one_key_do_not_wait_for_each_other_to_commit() {
+    let (nodes, mut client) = start_cluster(ServerConfig::default()).await;
+    let command = format!("INCR {}", nodes[1].find_owned_key());
+    assert_eq!(client.call(&command).await, ":1");
+    nodes.iter().for_each(Node::cut_off_store);
+    for _ in 0..10 {
+        client.send(&[&command]).await;
+        sleep(Duration::from_millis(5)).await;
+    }
+    assert!(
+        client.receive_replies(10).await.iter().all(|reply| reply.starts_with("-INDETERMINATE"))
+    );
+    nodes.iter().for_each(|node| node.backend.set_client_faults([]));
+    sleep(Duration::from_secs(30)).await;
+    assert_eq!(client.call(&command).await, ":12");
+}
+
+#[tokio::test(start_paused = true)]
 async fn read_timeout_bounds_the_wait_for_a_stalled_link() {
     let deployment = Deployment::default();
     let nodes: [Node; 3] = deployment.start_nodes().await;

@@ -3,16 +3,16 @@
 use std::time::Duration;
 
 use tierkv_server::{Port, ServerConfig};
-use tierkv_store::{Fault, FaultRule, Latency};
+use tierkv_store::Latency;
 use tokio::time::sleep;
 
 use crate::client::Client;
-use crate::harness::{Deployment, Node, start_single_node};
+use crate::harness::{Deployment, Node, get_namespace, start_single_node};
 
 const ROW_BYTES: usize = 1 << 20;
 
 /// Returns a node with the large rows `0..row_count`, and a client of its endpoint.
-async fn start_node_with_rows(config: ServerConfig, row_count: usize) -> (Node, Client) {
+pub async fn start_node_with_rows(config: ServerConfig, row_count: usize) -> (Node, Client) {
     let node = start_single_node(config).await;
     let mut client = node.connect_to_port(Port::Proxy);
     for row in 0..row_count {
@@ -77,27 +77,37 @@ async fn unread_replies_do_not_delay_a_forwarded_write_with_a_small_reply() {
 #[tokio::test(start_paused = true)]
 async fn large_replies_behind_a_write_do_not_give_each_write_its_own_commit() {
     const KEY_COUNT: usize = 200;
-    let (_node, mut client) = start_node_with_rows(ServerConfig::default(), 0).await;
-    let mut commands = Vec::new();
-    for key in 0..KEY_COUNT {
-        client.call(&format!("SETRANGE {key} 200000 x")).await;
-        commands.extend([format!("GET {key}"), format!("GETDEL {{{key}}}other")]);
+    let nodes: [Node; 2] = Deployment::default().start_nodes().await;
+    for entry in &nodes {
+        let (mut client, mut commands) = (entry.connect_to_port(Port::Proxy), Vec::new());
+        for key in list_owned_keys(&nodes[0]).take(KEY_COUNT) {
+            client.call(&format!("SETRANGE {key} 200000 x")).await;
+            commands.extend([format!("GET {key}"), format!("GETDEL {{{key}}}other")]);
+        }
+        let replies = tokio::time::timeout(Duration::from_secs(1), client.run_pipeline(&commands)).await;
+        assert!(replies.unwrap().iter().all(|reply| !reply.starts_with('-')));
     }
-    let replies =
-        tokio::time::timeout(Duration::from_secs(1), client.run_pipeline(&commands)).await;
-    assert!(replies.unwrap().iter().all(|reply| !reply.starts_with('-')));
+}
+
+fn list_owned_keys(node: &Node) -> impl Iterator<Item = String> {
+    let namespace = get_namespace(&node.find_owned_key());
+    (0..).map(|index| index.to_string()).filter(move |key| get_namespace(key) == namespace)
 }
 
 #[tokio::test(start_paused = true)]
 async fn writes_with_large_replies_share_their_commits() {
     const KEY_COUNT: usize = 100;
-    let (_node, mut client) = start_node_with_rows(ServerConfig::default(), 1).await;
-    let pairs = (1..=KEY_COUNT)
+    let nodes: [Node; 2] = Deployment::default().start_nodes().await;
+    let large_key = nodes[0].find_owned_key();
+    nodes[0].connect().call(&format!("SETRANGE {large_key} {ROW_BYTES} x")).await;
+    let pairs = (list_owned_keys(&nodes[0]).take(KEY_COUNT))
         .flat_map(|key| [format!("SETRANGE {key} 200000 x"), format!("GETDEL {key}")]);
-    let commands = Vec::from_iter(pairs.chain(std::iter::repeat_n("GET 0".to_owned(), 10)));
-    let replies =
-        tokio::time::timeout(Duration::from_secs(3), client.run_pipeline(&commands)).await;
-    assert!(replies.unwrap().iter().all(|reply| !reply.starts_with('-')));
+    let commands = Vec::from_iter(pairs.chain(std::iter::repeat_n(format!("GET {large_key}"), 10)));
+    for entry in &nodes {
+        let mut client = entry.connect_to_port(Port::Proxy);
+        let replies = tokio::time::timeout(Duration::from_secs(3), client.run_pipeline(&commands)).await;
+        assert!(replies.unwrap().iter().all(|reply| !reply.starts_with('-')));
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -190,160 +200,4 @@ async fn write_in_an_outage_does_not_wait_for_the_timeout_of_a_later_one() {
     client.send(&["SET {tag}third 1"]).await;
     let replies = tokio::time::timeout_at(deadline, client.receive_replies(2)).await.unwrap();
     assert!(replies[1].starts_with("-INDETERMINATE"), "{}", replies[1]);
-}
-
-/// Returns a node with 64 MiB of client buffers, and `read_count` reads of 100 rows of `row_bytes`.
-async fn start_node_with_reads(row_bytes: usize, read_count: usize) -> (Node, Vec<String>) {
-    let config = ServerConfig { client_buffer_bytes: 64 << 20, ..ServerConfig::default() };
-    let (node, mut client) = start_node_with_rows(config, 0).await;
-    for row in 0..100 {
-        client.call(&format!("SETRANGE {row} {row_bytes} {row}")).await;
-    }
-    (node, (0..read_count).map(|index| format!("GET {}", index % 100)).collect())
-}
-
-#[tokio::test(start_paused = true)]
-async fn unread_replies_delay_further_reads() {
-    let (node, reads) = start_node_with_reads(300_000, 600).await;
-    let mut client = node.connect_to_port(Port::Proxy);
-    client.send(&reads).await;
-    sleep(Duration::from_secs(3)).await;
-    let buffer_bytes = node.server.get_statistics().client_buffer_bytes;
-    assert!(buffer_bytes < 20 << 20, "{buffer_bytes}");
-    for index in 0..reads.len() {
-        let reply = client.receive().await;
-        assert_eq!(reply.get(300_001..), Some(&*(index % 100).to_string()), "{reply:.100}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn pipelined_reads_of_many_connections_stay_within_the_client_buffers() {
-    for has_writes in [false, true] {
-        let (node, mut commands) = start_node_with_reads(60_000, 400).await;
-        commands.extend((0..100).filter(|_| has_writes).map(|row| format!("DEL {{{row}}}other")));
-        let mut clients = Vec::from_iter((0..80).map(|_| node.connect_to_port(Port::Proxy)));
-        for client in &mut clients {
-            client.send(&commands).await;
-        }
-        sleep(Duration::from_millis(500)).await;
-        let buffer_bytes = node.server.get_statistics().client_buffer_bytes;
-        assert!(buffer_bytes < 96 << 20, "{buffer_bytes}, has_writes: {has_writes}");
-        let replies = clients[0].receive_replies(commands.len()).await;
-        assert_eq!(replies.iter().find(|reply| reply.starts_with('-')), None);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn connection_whose_reads_wait_for_the_client_closes_after_client_timeout() {
-    let (node, reads) = start_node_with_reads(300_000, 100).await;
-    let mut client = node.connect_to_port(Port::Proxy);
-    client.send(&reads).await;
-    sleep(ServerConfig::default().client_timeout + Duration::from_secs(2)).await;
-    assert_eq!(node.server.get_statistics().counters.client_timeouts_total, 1);
-}
-
-#[tokio::test(start_paused = true)]
-async fn read_only_transactions_of_many_connections_stay_within_the_client_buffers() {
-    let (node, reads) = start_node_with_reads(60_000, 400).await;
-    let commands = Vec::from_iter(reads.iter().flat_map(|read| ["MULTI", read, "EXEC"]));
-    let mut clients = Vec::from_iter((0..80).map(|_| node.connect_to_port(Port::Proxy)));
-    for client in &mut clients {
-        client.send(&commands).await;
-    }
-    sleep(Duration::from_millis(500)).await;
-    let buffer_bytes = node.server.get_statistics().client_buffer_bytes;
-    assert!(buffer_bytes < 96 << 20, "{buffer_bytes}");
-    let replies = clients[0].receive_replies(commands.len()).await;
-    for (index, transaction) in replies.chunks(3).enumerate() {
-        let reply = &transaction[2];
-        assert!(reply.ends_with(&format!("\0{}]", index % 100)), "{index}: {reply:.100}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn forwarded_loads_of_many_connections_stay_within_the_client_buffers() {
-    let mut deployment = crate::pipelines::create_cold_deployment();
-    deployment.server_config.client_buffer_bytes = 16 << 20;
-    let nodes: [Node; 2] = deployment.start_nodes().await;
-    let key = nodes[0].find_owned_key();
-    nodes[0].connect().call(&format!("SETRANGE {key} 60000 x")).await;
-    sleep(Duration::from_secs(5)).await;
-    for entry in &nodes {
-        let mut clients = Vec::from_iter((0..8).map(|_| entry.connect_to_port(Port::Proxy)));
-        for client in &mut clients {
-            client.send(&vec![format!("GET {key}"); 400]).await;
-        }
-        for node in nodes.iter().cycle().take(500) {
-            sleep(Duration::from_millis(1)).await;
-            let buffer_bytes = node.server.get_statistics().client_buffer_bytes;
-            assert!(
-                buffer_bytes < 24 << 20,
-                "the replies exceeded the client buffers: {buffer_bytes}"
-            );
-        }
-        let replies =
-            futures::future::join_all(clients.iter_mut().map(|client| client.receive_replies(400)))
-                .await;
-        assert_eq!(replies.iter().flatten().find(|reply| reply.starts_with('-')), None);
-    }
-}
-
-/// Each client reads 4 MB through `entry`, and writes the slot of each row after its read.
-async fn check_read_write_pipelines(deployment: &Deployment, entry: &Node, client_count: usize) {
-    let (mut writer, mut commands) = (entry.connect_to_port(Port::Proxy), Vec::new());
-    let rows = Vec::from_iter((0..80).map(|index| format!("SETRANGE {index} 50000 x")));
-    writer.run_pipeline(&rows).await;
-    for index in 0..rows.len() {
-        commands.extend([format!("GET {index}"), format!("INCR {{{index}}}count")]);
-    }
-    deployment.backend.set_faults([FaultRule::new(Fault::Latency(Duration::from_millis(100)))]);
-    let mut clients = Vec::from_iter((0..client_count).map(|_| entry.connect_to_port(Port::Proxy)));
-    let pipelines = clients.iter_mut().map(|client| client.run_pipeline(&commands));
-    let replies = futures::future::join_all(pipelines).await;
-    assert_eq!(replies.iter().flatten().find(|reply| reply.starts_with('-')), None);
-}
-
-#[tokio::test(start_paused = true)]
-async fn writes_behind_postponed_reads_get_their_whole_wait_for_an_owner() {
-    let mut deployment = Deployment::default();
-    deployment.server_config.client_buffer_bytes = 8 << 20;
-    let [entry, other] = deployment.start_nodes().await;
-    let drain = async {
-        sleep(Duration::from_millis(2500)).await;
-        other.cluster.drain().await.unwrap();
-    };
-    tokio::join!(check_read_write_pipelines(&deployment, &entry, 16), drain);
-}
-
-#[tokio::test(start_paused = true)]
-async fn writes_behind_postponed_reads_succeed_on_many_connections() {
-    let mut deployment = Deployment::default();
-    deployment.server_config.client_buffer_bytes = 32 << 20;
-    let [node] = deployment.start_nodes().await;
-    check_read_write_pipelines(&deployment, &node, 100).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn read_window_does_not_separate_writes_from_their_expiries() {
-    const ROW_COUNT: usize = 80;
-    let mut deployment = Deployment::default();
-    deployment.server_config.client_buffer_bytes = 32 << 20;
-    let [node] = deployment.start_nodes().await;
-    let rows = Vec::from_iter((0..ROW_COUNT).map(|row| format!("SETRANGE {row} 50000 x")));
-    node.connect().run_pipeline(&rows).await;
-    deployment.backend.set_faults([FaultRule::new(Fault::Latency(Duration::from_millis(100)))]);
-    let run_client = async |index: usize| {
-        let mut client = node.connect_to_port(Port::Proxy);
-        client
-            .send(&Vec::from_iter((0..ROW_COUNT).map(|row| format!("INCR {{{row}}}{index}"))))
-            .await;
-        sleep(Duration::from_millis(20)).await;
-        let create_pair = |row| [format!("GET {row}"), format!("EXPIRE {{{row}}}{index} 600")];
-        client.send(&Vec::from_iter((0..ROW_COUNT).flat_map(create_pair))).await;
-        for _ in 0..3 * ROW_COUNT {
-            let reply = client.receive().await;
-            assert!(reply == ":1" || reply.len() > 50_000, "{reply}");
-        }
-    };
-    futures::future::join_all((0..60).map(run_client)).await;
 }

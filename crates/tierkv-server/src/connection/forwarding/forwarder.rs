@@ -277,11 +277,16 @@ fn get_credit_limits(state: &ConnectionState<'_>) -> CreditLimits {
     let held_bytes = state.replies.get_reply_bytes() + state.unsent_bytes;
     let spare_bytes = (memory.get_limit_bytes() / 4).saturating_sub(memory.get_used_bytes());
     let total_bytes = limits.reply_bytes.saturating_sub(held_bytes);
+    let is_client_reading =
+        state.unsent_bytes < limits.unsent_bytes && !state.replies.is_first_ready();
     CreditLimits {
         total_bytes,
         urgent_bytes: total_bytes.max(spare_bytes / 2),
-        admits_first_command: state.unsent_bytes < limits.unsent_bytes
-            && !state.replies.is_first_ready(),
+        leading_bytes: if is_client_reading {
+            limits.reply_bytes.saturating_sub(state.unsent_bytes).max(1)
+        } else {
+            0
+        },
         max_reply_bytes: if state.is_memory_exhausted {
             LARGE_REPLY_BYTES
         } else {

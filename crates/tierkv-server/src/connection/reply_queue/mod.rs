@@ -70,6 +70,7 @@ pub(crate) struct ReplyQueue {
     /// When a read last failed because waiting had shortened its timeout.
     pub(super) last_overdue_time: Option<Instant>,
     last_indeterminate_sequence: Option<u64>,
+    write_reply_time: Option<Instant>,
     /// The latest group of released replies included a failure.
     pub(super) has_released_failure: bool,
 }

@@ -45,6 +45,7 @@ impl ReplyQueue {
         }
         self.has_released_failure = false;
         let mut recorder = LatencyRecorder::new(worker, client);
+        recorder.write_reply_time = self.write_reply_time;
         while let Some(batch) = self.batches.get_finished() {
             let end_sequence = batch.end_sequence;
             recorder.select_batch(batch.start_time);
@@ -62,6 +63,7 @@ impl ReplyQueue {
                 break;
             }
         }
+        self.write_reply_time = recorder.write_reply_time;
         let first_sequence = self.get_first_sequence();
         self.writes.remove_before(first_sequence);
         self.redirects.remove_before(first_sequence);
