@@ -1,8 +1,8 @@
 # Forwarded commands take a node over `client_buffer_limit`
 
-- State: open
+- State: fixed
 - Found by: the simulation
-- Test: the expected failures `known_bug_pipelines_stay_within_small_client_buffers` and `known_bug_reads_of_many_slots_stay_within_the_client_buffers` in `tests/simulation/tests/simulation/request_path.rs`
+- Test: `pipelines_stay_within_small_client_buffers` and `reads_of_many_slots_stay_within_the_client_buffers` in `tests/simulation/tests/simulation/request_path.rs`
 
 ## Symptom
 
@@ -15,4 +15,4 @@ From reading the code: forwarded replies, and the parts of a command on several 
 
 ## Fix
 
-None yet. The request path must reserve that memory before it forwards a command.
+A command reserves credit for its reply before it is forwarded, and a command on many slots waits for the memory of its parts (F8). See [the pipeline](../pipeline-order.md).

@@ -1,9 +1,9 @@
 # Forwarded reads of large rows can take their owner beyond `memory_limit`
 
 - ID: y-core-4
-- State: partly fixed
+- State: fixed
 - Found by: an independent model tester of the fixes
-- Test: `read_only_transactions_of_many_connections_stay_within_the_client_buffers` and the expected failure `known_bug_forwarded_loads_of_many_connections_stay_within_the_client_buffers` in `crates/tierkv-server/tests/server/proxy_limits.rs`
+- Test: `read_only_transactions_of_many_connections_stay_within_the_client_buffers` and `forwarded_loads_of_many_connections_stay_within_the_client_buffers` in `crates/tierkv-server/tests/server/proxy_memory.rs`
 
 ## Symptom
 
@@ -17,12 +17,6 @@ The owner defers a message's commands once it has rendered 1 MiB of replies, so 
 
 ## Fix
 
-The entry node also drops and repeats read-only transactions without a `WATCH`.
-In one run, the entry node then peaked at 126 MiB and the owner at 439 MiB for the transactions, and the owner at 705 MiB for the SSD reads. Peaks vary widely between runs.
+The owner drops a loaded reply that exceeds its batch's credit or its own limit, and the entry node repeats the read once it has room (F8).
 
-The owner's peak is open. An attempt let a message start only 32 loads while the client buffers are nearly exhausted. In one run the owner then peaked at 411 MiB for the SSD reads, but still at 847 MiB for the transactions.
-It was not kept: it is incomplete, and the loads of a message share one deadline, so it could fail reads on a slow store.
-
-## Cost
-
-While the client buffers are exhausted or the connection exceeds its share, the owner may run such a transaction more than once.
+An earlier attempt let a message start only 32 loads. The owner still peaked at 847 MiB for the transactions. See [the pipeline](../pipeline-order.md).

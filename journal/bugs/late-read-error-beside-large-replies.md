@@ -1,9 +1,9 @@
 # On the endpoint, the read of a silent owner can fail after 2.9 s beside large replies
 
 - ID: x-core-5b
-- State: open
+- State: fixed
 - Found by: a developer, as the cost of another fix
-- Test: the expected failure `known_bug_read_of_a_silent_owner_beside_a_large_reply_fails_within_two_seconds` in `crates/tierkv-server/tests/server/proxy_deadlines.rs`
+- Test: `read_of_a_silent_owner_beside_a_large_reply_fails_within_two_seconds` in `crates/tierkv-server/tests/server/proxy_deadlines.rs`
 
 ## Symptom
 
@@ -15,4 +15,4 @@ A read's first wait for an owner [counts from the connection's latest large resp
 
 ## Fix
 
-None. The entry node does not know whether the large response delayed the read. Without the rule, a rolling restart fails the reads of long pipelines, which is worse than a late error.
+Only a read that has waited for credit gets more time (F7). See [the pipeline](../pipeline-order.md).

@@ -1,9 +1,9 @@
 # With exhausted client buffers, the endpoint fails pipelines that read and then write a slot
 
 - ID: q-core-2
-- State: partly fixed
+- State: fixed
 - Found by: an independent model tester of the core
-- Test: `writes_behind_postponed_reads_get_their_whole_wait_for_an_owner` and the expected failure `known_bug_writes_behind_postponed_reads_succeed_on_many_connections` in `crates/tierkv-server/tests/server/proxy_limits.rs`
+- Test: `writes_behind_postponed_reads_get_their_whole_wait_for_an_owner` and `writes_behind_postponed_reads_succeed_on_many_connections` in `crates/tierkv-server/tests/server/proxy_memory.rs`
 
 ## Symptom
 
@@ -16,10 +16,4 @@ An owner whose buffers are exhausted runs 16 write messages of a link and refuse
 
 ## Fix
 
-The wait for an owner starts when the postponed read is sent. That load then had no error in three rounds, nor had one of 150 rows with 2 GiB.
-
-The owner's refusals are open: with a second `GET` before the `EXPIRE`, 1% to 4% of the writes still fail. Exempting [the reads before an expiry command](read-window-separates-expiry.md) was tried and undone. A larger window or message limit was not built, because both bound the memory, which `6855737` exceeded instead.
-
-## Cost
-
-None. The window itself makes that load take 6 s instead of 2 s.
+Credit has replaced the window (F8), and an owner no longer limits the number of running messages. See [the pipeline](../pipeline-order.md).

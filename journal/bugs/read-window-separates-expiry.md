@@ -1,9 +1,9 @@
 # With exhausted client buffers, the endpoint refuses the `EXPIRE` of an applied write
 
 - ID: q-core-3
-- State: open
+- State: fixed
 - Found by: an independent model tester of the core
-- Test: the expected failure `known_bug_read_window_does_not_separate_writes_from_their_expiries` in `crates/tierkv-server/tests/server/proxy_limits.rs`
+- Test: `read_window_does_not_separate_writes_from_their_expiries` in `crates/tierkv-server/tests/server/proxy_memory.rs`
 
 ## Symptom
 
@@ -15,18 +15,6 @@ A restricted read window [postponed each read, and with it the write behind it](
 
 ## Fix
 
-The longer wait for an owner leaves 180 to 2,000 refusals.
+Credit has replaced the window (F8), and an `EXPIRE` no longer waits for the commit of its write (F5).
 
-Exempting the reads before such an `EXPIRE` from the window was built and undone. Eight of nine rounds of that load then had no error, but with 400 rows for each connection it was worse:
-
-| Build | Entry node's peak, MiB | Refused `EXPIRE`s of 40,000, in two rounds |
-|---|---|---|
-| With the window | 225 | 1,552 and 9,543 |
-| With the exemption | 1,038 | 14,424 and 21,126 |
-| `6855737`, without the window | 850 | 13,595 and 9,492 |
-
-Send each `EXPIRE` directly behind its write, or both in a transaction.
-
-## Cost
-
-None.
+Exempting the reads before an `EXPIRE` from the window had failed: the entry node peaked at 1,038 MiB instead of 225 MiB, and refused more of them. See [the pipeline](../pipeline-order.md).

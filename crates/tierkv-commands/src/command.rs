@@ -99,7 +99,7 @@ impl Command {
     }
 
     /// Iterates over the keys in argument order, with repetitions.
-    #[inline]
+    #[inline(always)]
     pub fn get_keys<'a>(
         &self,
         arguments: Arguments<'a>,

@@ -21,7 +21,8 @@ use tokio_util::task::TaskTracker;
 use crate::buffer_pool::BufferPool;
 use crate::config::ServerConfig;
 use crate::connection::{
-    LoadLimit, PollMonitor, RecentWrites, SlotReservations, WriteScheduler, create_commit_window,
+    LoadLimit, PollMonitor, ReadScheduler, RecentWrites, SlotReservations, WriteScheduler,
+    create_commit_window,
 };
 use crate::entry_balance::{EntryConnections, balance_entry_connections};
 use crate::handlers::ClientInfo;
@@ -173,6 +174,7 @@ impl Server {
             server: self.clone(),
             routes,
             metrics,
+            read_scheduler: ReadScheduler::start(&self.env),
             write_scheduler: WriteScheduler::start(&self.env, self.config.backfill_percent.clone()),
             commit_window: create_commit_window(self.config.write_timeout.get()),
             buffer_pool,

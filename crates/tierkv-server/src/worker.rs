@@ -14,8 +14,8 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::buffer_pool::BufferPool;
 use crate::connection::{
-    CachedLink, Commit, Connection, PlainTransport, PollMonitor, ThroughputWindow, Transport,
-    WriteScheduler,
+    CachedLink, Commit, Connection, PlainTransport, PollMonitor, ReadScheduler, ThroughputWindow,
+    Transport, WriteScheduler,
 };
 use crate::failure::{Failure, Redirect};
 use crate::link::LinkTable;
@@ -42,6 +42,7 @@ pub struct Worker {
     pub(crate) server: Arc<Server>,
     pub(crate) routes: tierkv_cluster::Worker,
     pub(crate) metrics: Arc<Mutex<WorkerMetrics>>,
+    pub(crate) read_scheduler: ReadScheduler,
     pub(crate) write_scheduler: WriteScheduler,
     /// The requests that wait for a commit, in bytes.
     pub(crate) commit_window: Mutex<ThroughputWindow>,

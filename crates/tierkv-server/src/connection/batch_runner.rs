@@ -13,6 +13,7 @@ use super::flow_control::FlowControl;
 use super::input::Next;
 use super::limits::{Limits, REPLY_BYTES_PER_STEP, Step, may_start_late_write};
 use super::load_window::LoadWindow;
+use super::read_scheduler::ReadTurn;
 use super::reader::Reader;
 use super::request_batch::RequestBatch;
 use super::transport::{PeerState, Transport};
@@ -48,6 +49,7 @@ pub(super) struct BatchRunner {
     backlog: Backlog,
     flow_control: FlowControl,
     load_window: LoadWindow,
+    read_turn: ReadTurn,
     reply_turn: ReplyTurn,
     /// Covers all input that has been read. `None` after a command was blocked: what it waited for may
     /// have taken effect on another node, so its confirmation must start afterwards.
@@ -71,6 +73,7 @@ impl BatchRunner {
             backlog: Backlog::default(),
             flow_control: FlowControl::new(worker.clone()),
             load_window: LoadWindow::default(),
+            read_turn: ReadTurn::default(),
             reply_turn: ReplyTurn::new(&worker.write_scheduler),
             ticket: None,
             stall: Stall::Input,
@@ -233,7 +236,7 @@ impl BatchRunner {
         let is_reset = arrivals.get_peer_state() == PeerState::Reset;
         arrivals.select_request(input.get_length() - 1);
         let (mut batch, mut has_write) = (create_batch(arrivals.get_arrival()), false);
-        let mut has_read = false;
+        let (mut has_read, mut needs_turn) = (false, session.proxy.is_some());
         loop {
             match input.fill_window(session.is_authenticated(), server.key_hasher) {
                 Ok(true) => {}
@@ -289,6 +292,16 @@ impl BatchRunner {
                 if !may_start {
                     break;
                 }
+            }
+            if needs_turn && write.is_none() {
+                if !self.read_turn.try_start_reads(
+                    context,
+                    &self.worker.read_scheduler,
+                    input.get_length(),
+                ) {
+                    break;
+                }
+                needs_turn = false;
             }
             input.prefetch_if_due(&prefetcher);
             match input.peek_request(&batch) {

@@ -418,8 +418,8 @@ fn resolve_routing<'a>(
 #[inline(always)]
 fn get_common_slot(request: &Request<'_>) -> HandlerResult<u16> {
     let slot = request.first_key.ok_or(CommandError::Syntax)?.get_slot();
-    let mut other_keys = request.command.get_keys(request.arguments).skip(1);
-    if request.key_count > 1 && other_keys.any(|key| get_slot(key) != slot) {
+    let list_other_keys = || request.command.get_keys(request.arguments).skip(1);
+    if request.key_count > 1 && list_other_keys().any(|key| get_slot(key) != slot) {
         return Err(Refusal::CrossSlot);
     }
     Ok(slot)

@@ -84,7 +84,8 @@ async fn large_replies_behind_a_write_do_not_give_each_write_its_own_commit() {
             client.call(&format!("SETRANGE {key} 200000 x")).await;
             commands.extend([format!("GET {key}"), format!("GETDEL {{{key}}}other")]);
         }
-        let replies = tokio::time::timeout(Duration::from_secs(1), client.run_pipeline(&commands)).await;
+        let replies =
+            tokio::time::timeout(Duration::from_secs(1), client.run_pipeline(&commands)).await;
         assert!(replies.unwrap().iter().all(|reply| !reply.starts_with('-')));
     }
 }
@@ -105,7 +106,8 @@ async fn writes_with_large_replies_share_their_commits() {
     let commands = Vec::from_iter(pairs.chain(std::iter::repeat_n(format!("GET {large_key}"), 10)));
     for entry in &nodes {
         let mut client = entry.connect_to_port(Port::Proxy);
-        let replies = tokio::time::timeout(Duration::from_secs(3), client.run_pipeline(&commands)).await;
+        let replies =
+            tokio::time::timeout(Duration::from_secs(3), client.run_pipeline(&commands)).await;
         assert!(replies.unwrap().iter().all(|reply| !reply.starts_with('-')));
     }
 }

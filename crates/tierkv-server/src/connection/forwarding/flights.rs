@@ -140,7 +140,10 @@ impl Forwarder {
             }
         }
         let descriptors = commands.map(|(number, command)| {
-            (describe_command(server, pipeline, number, command, now), &command.payload.request[..])
+            (
+                describe_command(server, pipeline, number, command, now),
+                self.requests.get_bytes(&command.payload.request),
+            )
         });
         let encode = |output: &mut Vec<u8>| encode_request(version, header, descriptors, output);
         let tag = flights.running.vacant_key() as u64 + 1;
@@ -199,7 +202,7 @@ fn describe_command(
         number,
         slot: command.slot,
         epoch: command.epoch,
-        request_bytes: part.request.len() as u32,
+        request_bytes: part.request.get_length() as u32,
         access: command.access,
         is_resp3: part.is_resp3,
         drop_erased_writes: part.drop_erased_writes,

@@ -6,7 +6,6 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::Context;
 
-use bytes::{Bytes, BytesMut};
 use futures::FutureExt;
 use tierkv_runtime::instrument::record_probe;
 use tokio::time::{Instant, Sleep, sleep_until};
@@ -15,6 +14,7 @@ use super::destinations::{NodeEnvironment, UsedLinks};
 use super::flights::Flights;
 use super::merge::{Merge, SplitCommand};
 use super::remote_watch::RemoteWatch;
+use super::request_log::{RequestLog, StoredRequest};
 use crate::connection::arrivals::{Arrival, ArrivalTracker};
 use crate::connection::limits::Limits;
 use crate::connection::reply_gate::LARGE_REPLY_BYTES;
@@ -25,8 +25,6 @@ use crate::worker::Worker;
 /// A connection admits no command while requests of this size have not started on their owners. So an
 /// owner slows it as TCP slows a client of the direct port.
 pub(super) const ACCEPTANCE_WINDOW_BYTES: usize = 256 * 1024;
-/// Small requests share allocations of this size.
-const REQUEST_CHUNK_BYTES: usize = 4096;
 
 pub(crate) struct WriteState {
     pub arrival: Arrival,
@@ -49,7 +47,7 @@ pub(crate) struct Part {
     pub sequence: u64,
     /// Present if the command has several parts.
     pub index: Option<u16>,
-    pub request: Bytes,
+    pub request: StoredRequest,
     pub is_resp3: bool,
     pub drop_erased_writes: bool,
     /// It does not count against [`ACCEPTANCE_WINDOW_BYTES`].
@@ -64,7 +62,7 @@ pub(crate) struct Part {
 impl Part {
     #[inline]
     fn get_size_bytes(&self) -> usize {
-        self.request.len() + self.write.as_ref().map_or(0, |_| size_of::<WriteState>())
+        self.request.get_length() + self.write.as_ref().map_or(0, |_| size_of::<WriteState>())
     }
 }
 
@@ -93,7 +91,7 @@ pub(crate) struct Forwarder {
     part_count: usize,
     /// See `Environment::get_progress_time`.
     pub(super) progress_time: Instant,
-    request_chunk: BytesMut,
+    pub requests: RequestLog,
     timer: Option<Pin<Box<Sleep>>>,
     was_checking_close: bool,
     had_unsent_bytes: bool,
@@ -110,7 +108,7 @@ impl Forwarder {
             unaccepted_bytes: 0,
             part_count: 0,
             progress_time: Instant::now(),
-            request_chunk: BytesMut::new(),
+            requests: RequestLog::default(),
             timer: None,
             was_checking_close: false,
             had_unsent_bytes: false,
@@ -135,10 +133,10 @@ impl Forwarder {
 
     /// Frees the memory of an idle connection above about `capacity` bytes.
     #[inline]
-    pub fn shrink_to(&mut self, capacity: usize) {
-        self.pipeline.shrink_to(capacity);
-        if self.pipeline.is_empty() && capacity < REQUEST_CHUNK_BYTES {
-            self.request_chunk = BytesMut::new();
+    pub fn shrink_to(&mut self, capacity: usize, worker: &Worker) {
+        self.pipeline.shrink_to(2 * capacity);
+        self.requests.release_buffer(&worker.buffer_pool);
+        if self.pipeline.is_empty() && capacity == 0 {
             self.flights.release_memory();
         }
     }
@@ -153,19 +151,6 @@ impl Forwarder {
                 >= limits.retained_bytes
     }
 
-    /// Copies a request, which is kept until its reply is released.
-    #[inline]
-    pub fn copy_request(&mut self, request: &[u8]) -> Bytes {
-        if request.len() > self.request_chunk.capacity() {
-            if request.len() > REQUEST_CHUNK_BYTES / 4 {
-                return Bytes::copy_from_slice(request);
-            }
-            self.request_chunk = BytesMut::with_capacity(REQUEST_CHUNK_BYTES);
-        }
-        self.request_chunk.extend_from_slice(request);
-        self.request_chunk.split().freeze()
-    }
-
     /// Adds `command`. If its part is accepted, it has started in place.
     #[inline]
     pub fn add_command(&mut self, command: Command<Part>) {
@@ -174,7 +159,7 @@ impl Forwarder {
         if command.payload.is_accepted {
             self.pipeline.add_started_command(command);
         } else {
-            self.unaccepted_bytes += command.payload.request.len();
+            self.unaccepted_bytes += command.payload.request.get_length();
             self.pipeline.add_command(command);
         }
     }
@@ -206,6 +191,7 @@ impl Forwarder {
             let is_answered = part.sequence < first_sequence;
             if is_answered {
                 self.heap_bytes -= part.get_size_bytes();
+                self.requests.remove_oldest(&part.request);
                 self.part_count -= 1;
             }
             is_answered

@@ -194,8 +194,8 @@ impl Forwarder {
     fn set_accepted(&mut self, number: CommandNumber, is_accepted: bool) -> &mut Part {
         let part = &mut self.pipeline.get_command_mut(number).payload;
         match (std::mem::replace(&mut part.is_accepted, is_accepted), is_accepted) {
-            (false, true) => self.unaccepted_bytes -= part.request.len(),
-            (true, false) => self.unaccepted_bytes += part.request.len(),
+            (false, true) => self.unaccepted_bytes -= part.request.get_length(),
+            (true, false) => self.unaccepted_bytes += part.request.get_length(),
             _ => {}
         }
         part

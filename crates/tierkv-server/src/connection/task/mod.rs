@@ -339,7 +339,7 @@ impl<T: Transport> Connection<T> {
         self.reader.shrink_to(capacity);
         self.output.get_queue().release_buffer(&worker.buffer_pool);
         replies.shrink_to(capacity, &worker.buffer_pool);
-        proxy.iter_mut().for_each(|proxy| proxy.forwarder.shrink_to(capacity));
+        proxy.iter_mut().for_each(|proxy| proxy.forwarder.shrink_to(capacity, worker));
         let byte_count = self.update_reservation();
         if capacity == 0 {
             self.reservation.shrink(self.reservation.get_byte_count() - byte_count);

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use tierkv_format::{Position, SLOT_COUNT};
 
 use super::split::Parts;
@@ -58,7 +57,7 @@ impl Session {
                 },
                 flow => return Ok(flow),
             };
-        let encoded = self.get_proxy().forwarder.copy_request(encoded);
+
         let mut command = self.create_part(request, &forward, inherited, slot, encoded);
         command.payload.is_accepted = is_started;
         self.get_proxy().forwarder.add_command(command);
@@ -92,13 +91,7 @@ impl Session {
             self.get_proxy().forwarder.add_split_command(sequence, merge, parts.len());
         }
         for (index, (slot, encoded)) in (0..).zip(parts) {
-            let mut command = self.create_part(
-                request,
-                &forward,
-                inherited,
-                slot,
-                encoded.into_boxed_slice().into(),
-            );
+            let mut command = self.create_part(request, &forward, inherited, slot, &encoded);
             command.payload.index = is_split.then_some(index);
             self.get_proxy().forwarder.add_command(command);
         }
@@ -129,20 +122,21 @@ impl Session {
     /// Returns a part of the last command of the reply queue.
     #[inline(always)]
     fn create_part(
-        &self,
+        &mut self,
         request: &Request<'_>,
         forward: &Forward,
         inherited: Option<AdmissionResult>,
         slot: u16,
-        encoded: Bytes,
+        encoded: &[u8],
     ) -> Command<Part> {
         let (batch, access) = (request.batch, forward.access);
         let is_expiry = forward.write_target.is_some_and(|(_, kind)| kind == WriteKind::Expiry);
         let backlog_time = batch.backlog.get_start_time();
+        let proxy = self.proxy.as_mut().expect("the session belongs to a forwarding port");
         let part = Part {
             sequence: self.replies.get_next_sequence() - 1,
             index: None,
-            request: encoded,
+            request: proxy.forwarder.requests.add_request(encoded, &self.worker.buffer_pool),
             is_resp3: self.protocol == tierkv_commands::Protocol::Resp3,
             drop_erased_writes: self.user.as_ref().is_some_and(|user| user.drop_erased_writes),
             is_accepted: false,
