@@ -75,6 +75,8 @@ pub struct Server {
     pub(crate) abandonment_token: Arc<()>,
     /// Each forwarded batch with extra credit holds a clone.
     pub(crate) extra_credit_token: Arc<()>,
+    /// Each restricted connection that runs a whole step holds a clone.
+    pub(crate) whole_step_token: Arc<()>,
     connection_count: Arc<AtomicUsize>,
     pub(crate) slot_reservations: SlotReservations,
     pub(crate) refused_connection_count: AtomicU64,
@@ -117,6 +119,7 @@ impl Server {
             drain_request: CancellationToken::new(),
             abandonment_token: Arc::default(),
             extra_credit_token: Arc::default(),
+            whole_step_token: Arc::default(),
             connection_count: Arc::default(),
             slot_reservations: SlotReservations::default(),
             refused_connection_count: AtomicU64::new(0),

@@ -11,7 +11,10 @@ use super::backlog::Backlog;
 use super::cpu_prefetch::CpuPrefetcher;
 use super::flow_control::FlowControl;
 use super::input::Next;
-use super::limits::{Limits, REPLY_BYTES_PER_STEP, Step, may_start_late_write};
+use super::limits::{
+    Limits, REDUCED_LIMITS, REPLY_BYTES_PER_STEP, Step, may_start_late_write,
+    try_reserve_whole_step,
+};
 use super::load_window::LoadWindow;
 use super::read_scheduler::ReadTurn;
 use super::reader::Reader;
@@ -50,6 +53,8 @@ pub(super) struct BatchRunner {
     flow_control: FlowControl,
     load_window: LoadWindow,
     read_turn: ReadTurn,
+    /// From [`try_reserve_whole_step`], until that step releases replies.
+    pub whole_step_token: Option<Arc<()>>,
     reply_turn: ReplyTurn,
     /// Covers all input that has been read. `None` after a command was blocked: what it waited for may
     /// have taken effect on another node, so its confirmation must start afterwards.
@@ -74,6 +79,7 @@ impl BatchRunner {
             flow_control: FlowControl::new(worker.clone()),
             load_window: LoadWindow::default(),
             read_turn: ReadTurn::default(),
+            whole_step_token: None,
             reply_turn: ReplyTurn::new(&worker.write_scheduler),
             ticket: None,
             stall: Stall::Input,
@@ -218,7 +224,7 @@ impl BatchRunner {
         reader: &mut Reader,
         transport: &impl Transport,
         ticket: RoundTicket,
-        Budget { limits, unsent_bytes }: Budget,
+        Budget { mut limits, unsent_bytes }: Budget,
     ) -> Stall {
         // Only running its commands frees a large input buffer, and each commit can release this many replies.
         let reply_bytes = limits.reply_bytes.max((reader.get_size_bytes() / 4).min(512 << 10));
@@ -228,7 +234,7 @@ impl BatchRunner {
         let cache_guard = server.engine.get_row_cache().pin();
         let routes = self.worker.routes.get_route_snapshot();
         let prefetcher = CpuPrefetcher { server, cache_guard: &cache_guard, routes };
-        let max_reply_bytes = reply_bytes.saturating_sub(unsent_bytes);
+        let mut max_reply_bytes = reply_bytes.saturating_sub(unsent_bytes);
         let mut step = Step::new(start_time, &session.replies);
         let backlog = self.backlog;
         let create_batch =
@@ -294,14 +300,26 @@ impl BatchRunner {
                 }
             }
             if needs_turn && write.is_none() {
-                if !self.read_turn.try_start_reads(
-                    context,
-                    &self.worker.read_scheduler,
-                    input.get_length(),
-                ) {
+                if self.whole_step_token.is_some()
+                    || !self.read_turn.try_start_reads(
+                        context,
+                        &self.worker.read_scheduler,
+                        input.get_length(),
+                    )
+                {
                     break;
                 }
                 needs_turn = false;
+                if session.replies.is_empty()
+                    && unsent_bytes == 0
+                    && session.is_authenticated()
+                    && let Some(token) = try_reserve_whole_step(server, &limits)
+                {
+                    self.whole_step_token = Some(token);
+                    limits =
+                        Limits { retained_bytes: REDUCED_LIMITS.reply_bytes, ..REDUCED_LIMITS };
+                    max_reply_bytes = limits.reply_bytes;
+                }
             }
             input.prefetch_if_due(&prefetcher);
             match input.peek_request(&batch) {

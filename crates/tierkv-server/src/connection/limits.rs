@@ -2,6 +2,7 @@
 //!
 //! As the client buffers fill, the limits tighten first for the connections that fill them.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tierkv_commands::{Command, CommandId};
@@ -44,7 +45,7 @@ pub(super) const DEFAULT_LIMITS: Limits = Limits {
 };
 
 /// Does not slow a client that reads its replies.
-const REDUCED_LIMITS: Limits = Limits {
+pub(super) const REDUCED_LIMITS: Limits = Limits {
     reply_bytes: 512 << 10,
     unsent_bytes: 64 << 10,
     allows_extra_credit: false,
@@ -80,6 +81,16 @@ pub(super) fn select_limits(server: &Server, reserved_bytes: usize) -> Limits {
         retained_bytes: limits.retained_bytes.min(share_bytes),
         ..limits
     }
+}
+
+/// Returns the right to use [`REDUCED_LIMITS`] for one step, if `limits` are restricted. Such steps share an
+/// eighth of the client buffers, so that fetches are not divided when waiting input has filled those.
+#[inline]
+pub(super) fn try_reserve_whole_step(server: &Server, limits: &Limits) -> Option<Arc<()>> {
+    let max_count = server.client_memory.get_limit_bytes() / 8 / REDUCED_LIMITS.reply_bytes;
+    let is_restricted = limits.read_count == RESTRICTED_LIMITS.read_count;
+    (is_restricted && Arc::strong_count(&server.whole_step_token) <= max_count)
+        .then(|| server.whole_step_token.clone())
 }
 
 /// Bounds the commands that start before other connections get their turn.

@@ -192,3 +192,21 @@ async fn long_pipeline_of_writes_with_large_replies_succeeds() {
     let replies = client.run_pipeline(&writes).await;
     assert_eq!(replies.iter().find(|reply| reply.len() < 50_000), None);
 }
+
+/// The replies to `MULTI` and to the queued commands precede that to `EXEC` on the owner.
+#[tokio::test(start_paused = true)]
+async fn read_only_transaction_gets_its_credit_under_tight_limits() {
+    let mut deployment = Deployment::default();
+    deployment.server_config.client_buffer_bytes = 2 << 20;
+    let latency = Duration::from_millis(1);
+    deployment.network.set_faults(tierkv_cluster::NetworkFaults { latency, ..Default::default() });
+    let [entry, owner] = deployment.start_nodes().await;
+    let (key, mut client) = (owner.find_owned_key(), entry.connect_to_port(Port::Proxy));
+    client.call(&format!("SETRANGE {key} 300000 x")).await;
+    for reads in [vec![format!("GET {key}absent"); 2000], vec![format!("GET {key}")]] {
+        let commands = [vec!["MULTI".into()], reads, vec!["EXEC".into()]].concat();
+        let replies =
+            tokio::time::timeout(Duration::from_secs(1), client.run_pipeline(&commands)).await;
+        assert!(replies.unwrap().pop().unwrap().starts_with("*["));
+    }
+}

@@ -21,7 +21,7 @@ use self::timers::Timers;
 use super::batch_runner::{BatchRunner, Budget, Stall};
 use super::forwarding::ConnectionState;
 use super::input::STREAMING_CAPACITY;
-use super::limits::{DEFAULT_LIMITS, Limits, RESTRICTED_LIMITS, select_limits};
+use super::limits::{DEFAULT_LIMITS, Limits, REDUCED_LIMITS, RESTRICTED_LIMITS, select_limits};
 use super::output::Output;
 use super::reader::Reader;
 use super::{LoadGate, PeerState, Transport, resize_reservation};
@@ -192,7 +192,10 @@ impl<T: Transport> Connection<T> {
         if self.session.proxy.as_ref().is_none_or(|proxy| proxy.forwarder.is_idle()) {
             return Ok(false);
         }
-        let limits = get_limits(&self.session, &self.reservation);
+        let limits = match self.runner.whole_step_token {
+            Some(_) => REDUCED_LIMITS,
+            None => get_limits(&self.session, &self.reservation),
+        };
         let Session { proxy: Some(proxy), worker, replies, write_gate, reply_gate, .. } =
             &mut self.session
         else {
@@ -287,6 +290,7 @@ impl<T: Transport> Connection<T> {
             replies.release_replies(self.output.get_queue(), worker, client, record_redirect);
         if let Some(proxy) = proxy {
             has_progress |= proxy.forwarder.record_release(replies);
+            self.runner.whole_step_token.take_if(|_| has_progress || replies.is_empty());
             router.release_closed_guards(replies.get_first_sequence()..replies.get_next_sequence());
         }
         if replies.is_empty() && (self.runner.get_stall() != Stall::Commands || router.is_blocked())
