@@ -286,7 +286,7 @@ impl Stream {
                     &reads
                 }
             };
-            let old_reply_bytes = self.session.replies.get_reply_bytes();
+
             let Poll::Ready(refusal) = self.start_command(
                 &context,
                 &command,
@@ -300,7 +300,6 @@ impl Stream {
             if let Some(Refusal::NoCredit { .. }) = refusal {
                 credit_bytes = 0;
             } else if refusal.is_none() && command.access.needs_credit() {
-                self.last_reply_bytes = self.session.replies.get_reply_bytes() - old_reply_bytes;
                 credit_bytes = credit_bytes.saturating_sub(self.last_reply_bytes);
                 has_read |= command.access == Access::PlainRead;
                 has_dependent_read |= command.predecessor.is_some();
@@ -375,7 +374,10 @@ impl Stream {
             command,
             credit_bytes.max(if context.allows_overdraft { usize::MAX } else { MIN_CREDIT_BYTES }),
         );
+        // Only the reply to the last request of a transaction is sent.
+        let mut old_reply_bytes = 0;
         while self.consumed_bytes < request_bytes {
+            old_reply_bytes = session.replies.get_reply_bytes();
             if !matches!(self.input.fill_window(true, server.key_hasher), Ok(true)) {
                 return Poll::Ready(Some(Refusal::Unreachable));
             }
@@ -393,6 +395,9 @@ impl Stream {
                 session.refuse_command(CommandLabel::INVALID, "ERR invalid forwarded request");
             }
             self.consumed_bytes += self.input.consume_request();
+        }
+        if command.access.needs_credit() {
+            self.last_reply_bytes = session.replies.get_reply_bytes() - old_reply_bytes;
         }
         Poll::Ready(None)
     }

@@ -19,6 +19,7 @@ pub(super) struct Batch {
     fetch_count: usize,
     /// Bounds the replies of its loads, if an entry node can repeat them.
     credit_bytes: Option<usize>,
+    has_loaded_reply: bool,
     failed_confirmations: FailedConfirmations,
 }
 
@@ -76,6 +77,7 @@ impl Batches {
             unfinished_count,
             fetch_count,
             credit_bytes: None,
+            has_loaded_reply: false,
             failed_confirmations,
         });
         std::mem::take(&mut self.has_separate_read) || unfinished_count + fetch_count > 0
@@ -111,8 +113,15 @@ impl Batches {
     /// Returns false if a reply of `byte_count` exceeds `max_bytes` or the credit, if the batch of `sequence` has one.
     #[inline]
     pub fn try_use_credit(&mut self, sequence: u64, byte_count: usize, max_bytes: usize) -> bool {
-        let Some(credit_bytes) = &mut self.find_batch(sequence).credit_bytes else { return true };
+        let Batch { credit_bytes: Some(credit_bytes), has_loaded_reply, .. } =
+            self.find_batch(sequence)
+        else {
+            return true;
+        };
+        // Only the credit limits the first reply, so that each attempt makes progress.
+        let max_bytes = if *has_loaded_reply { max_bytes } else { usize::MAX };
         let is_covered = byte_count <= MIN_CREDIT_BYTES.max(max_bytes.min(*credit_bytes));
+        *has_loaded_reply |= is_covered;
         *credit_bytes = credit_bytes.saturating_sub(if is_covered { byte_count } else { 0 });
         is_covered
     }
