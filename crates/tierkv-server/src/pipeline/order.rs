@@ -86,7 +86,11 @@ impl<T> Pipeline<T> {
         let is_complete = self.needs_pass || is_due;
         if is_complete {
             (self.retry_time, self.has_unrouted_command) = (None, false);
-            let is_write = |number: &&u64| !self.get_command(**number).access.needs_credit();
+            let is_client_reading = self.credit.limits.leading_bytes > 0;
+            let is_write = |number: &&u64| match self.get_command(**number).access {
+                Access::ReturningWrite => is_client_reading,
+                access => access.is_write(),
+            };
             self.credit.urgent_end_number = *self.waiting.iter().rfind(is_write).unwrap_or(&0);
         }
         self.credit.is_exhausted = false;
