@@ -45,12 +45,11 @@ impl Feature {
         Self::EraseBlocks,
         Self::Collections,
         Self::OpenMigrations,
-        Self::Snapshots,
         Self::Scripts,
         Self::ReplicaFeed,
     ];
     /// The features that this release reads, but that only tests enable.
-    pub const UNSTABLE: &[Self] = &[];
+    pub const UNSTABLE: &[Self] = &[Self::Snapshots];
 }
 
 /// The empty set is format version 1, and any other set is version 2.

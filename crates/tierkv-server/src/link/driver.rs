@@ -1,5 +1,5 @@
 //! Moves the frames of all links of one thread. On an event loop it runs inside the socket driver's
-//! task, so links share the system calls of the client sockets. See `journal/link-driver.md`.
+//! task, so links share the system calls of the client sockets.
 
 use std::io;
 use std::sync::Arc;
