@@ -1,41 +1,44 @@
-# The order of forwarded batches
+# The pipeline of forwarded commands
 
 ## Problem
 
-Rule F4 lets one group of commands be in flight for each connection and slot, so a connection's next write of a key waits for the previous commit.
-With 500 updates a second on each hot key, the endpoint's write p99 was 519 ms. The goal is to send a batch as soon as the owner has accepted the previous one.
-The rules below are a model (`tests/model/src/pipeline.rs`); the server still follows F4.
+The dispatcher of 0.2.0 had one group of commands in flight for each connection and slot, so a write waited for the previous commit.
+With 500 updates a second on each hot key, the endpoint's write p99 was 519 ms. It charged replies only after their allocation, and a fetch took 2.2 times Valkey's CPU time.
 
-## Rules
+## Order
 
-They hold for one connection and slot.
+| Option | Result |
+|---|---|
+| Send a slot's next batch after an acceptance message | Safe in a model of 5.2 million states. Not built: it adds a message to each batch of writes |
+| Send at once; the owner remembers refusals | Not built: the owner cannot tell when it may forget one |
+| Send at once; each command names its predecessor (F4-F6) | Chosen. An owner that has forgotten the stream refuses, which costs one round trip |
 
-- **O1.** A batch is sent only when every earlier command is accepted or final.
-- **O2.** *Accepted* means that a write is in the namespace's write queue, and that a read has its position in that queue. Only the end of the epoch can then drop the write.
-  An owner that refuses a command refuses the rest of its batch.
-- **O3.** While a batch is in flight, later batches use its link and epoch.
-- **O4.** A command that was not applied is retried or refused only once no later command is in flight. It is not retried if a later write may have applied.
-  A retry also repeats the later reads, even those that have completed.
-- **O5.** A write on a broken link gets `INDETERMINATE` only after the owner has fenced that link, or a later epoch is known.
-- **O6.** Once a write is refused with an error that makes clients resend it, the later writes are refused too.
+`tests/model/src/pipeline.rs` finds no violation in 8.4 million states of three commands, two epochs and one broken link. It has no deadlines or credit.
 
-## Results
+| Weakened rule | Violation |
+|---|---|
+| An unknown predecessor passes; the owner continues after a refusal; an accepted write can fail alone; the epoch changes in flight; a write follows one that found no owner | A write ran after a refused one |
+| Retry with commands in flight; keep the replies of later reads | A reply went back in time |
+| Retry behind a later write | A read saw that write |
+| A broken link settles a write | It started after `INDETERMINATE` |
 
-With three commands, two epochs, one broken link and one write of another client, the search finds no violation in 5.2 million states. Four commands did not finish in 80 s.
+A server cannot see where a client's pipeline ends, so a write without an owner fails later writes only until its own reply.
 
-| Weakened rule | Violation | Steps |
+## Wrong guesses
+
+- Retrying "reads with no later accepted write". A write that is only sent also counts, and a later read that has completed must be repeated.
+- Credit for only the first command suffices. Finished later replies filled the window, and starved the earlier writes.
+- A wait for credit can always restart a timeout. Behind failures, reads then took 2.7 s in the simulation.
+- `QUEUED` replies can count against credit. A read-only transaction can then never fit.
+
+## Overload
+
+Successful reads at five times the closed-loop capacity, on two one-core nodes with 500 connections. These are single runs on a busy machine, whose measured capacity varied from 1.05 to 1.47 million reads/s.
+
+| Cumulative change | Million reads/s | Failed fetches with 9,990 connections on three nodes |
 |---|---|---|
-| O1: send at once | A write ran too late | 8 |
-| O2: accept a write that can still fail alone, such as one that waits for its row | A write ran after a refused one | 10 |
-| O2: continue after a refusal | The same | 9 |
-| O3: follow a new epoch at once | The same | 14 |
-| O4: retry while later commands are in flight | A read saw a later write | 15 |
-| O4: retry behind a later write | The same | 14 |
-| O4: keep the replies of later reads | A reply went back in time | 15 |
-| O5: a broken link suffices | A write started after `INDETERMINATE` | 6 |
-| O6 | A write ran after a refused one | 9 |
+| The pipeline | 0.81 | 55-66% |
+| A budget of reads for each loop iteration, and a request log without reference counts (not measured separately) | 0.85; 0.99 | None |
+| Some restricted connections run a whole step | 1.65 | Not run |
 
-The first design retried "reads with no later accepted write". That is too weak twice: a later write that is only sent also counts, and a later read that has completed must be repeated.
-O2 has a cost: a write of an uncached row is accepted only after its load, so the connection's next batch of that slot waits for the load.
-
-Not modelled: deadlines, memory credit, several keys in the slot, and when O6 ends. A server cannot see where a client's pipeline ends, so that needs its own rule.
+A limit on the reads in flight was rejected unbuilt: one frozen owner would exhaust it. Nothing sheds a fetch by its age, so the surplus waits in the sockets.
