@@ -20,6 +20,8 @@ mod settings;
 mod worker;
 
 pub use config::ServerConfig;
+#[cfg(any(test, feature = "fuzzing"))]
+pub use link::fuzzing::{check_link_payload, create_link_seeds};
 pub use monitoring::ServerStatistics;
 pub use network::{IoBackend, Listeners, NetworkConfig, NetworkError, RunningNetwork};
 pub use security::{SharedAcceptor, TlsConfig, TlsError, UserRole, Users, UsersError};

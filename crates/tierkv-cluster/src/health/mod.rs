@@ -13,6 +13,6 @@ pub(crate) use self::clock_check::{check_clock, create_pong, watch_clock};
 pub(crate) use self::context::HealthContext;
 pub(crate) use self::detector::{monitor_peers, probe_peer};
 pub(crate) use self::isolation::{challenge_peers_while_isolated, watch_isolation};
-pub(crate) use self::link_check::{LinkHealth, answer_link_check, watch_links};
+pub(crate) use self::link_check::{answer_link_check, watch_links};
 pub(crate) use self::slowness::watch_slowness;
 pub(crate) use self::store_access::{answer_store_check, watch_store_access};

@@ -11,6 +11,7 @@ mod inbox;
 mod incarnation;
 mod join;
 mod known_nodes;
+mod link_health;
 mod link_support;
 mod local_health;
 mod lost_registry;

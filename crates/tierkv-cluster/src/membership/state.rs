@@ -11,6 +11,7 @@ use tokio::time::Instant;
 
 use super::incarnation::{CurrentIncarnation, Incarnation};
 use super::join::NewRegistration;
+use super::link_health::LinkHealth;
 use super::local_health::LocalHealth;
 use super::member::Member;
 use super::registration_lease::RegistrationLease;
@@ -18,7 +19,6 @@ use super::registry::StoredRegistration;
 use super::relay::RelayQueue;
 use super::view::View;
 use crate::hash::NodeKey;
-use crate::health::LinkHealth;
 use crate::local_node::LocalNode;
 use crate::transport::{SlownessMetrics, Transport};
 

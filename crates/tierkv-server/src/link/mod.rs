@@ -7,6 +7,8 @@ mod clock;
 mod driver;
 mod encrypted_stream;
 mod framing;
+#[cfg(any(test, feature = "fuzzing"))]
+pub(crate) mod fuzzing;
 mod handshake;
 mod inbound;
 mod mailbox;

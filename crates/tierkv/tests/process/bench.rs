@@ -54,10 +54,10 @@ fn compare_runs_a_velocity_workload_on_both_ports() {
         (table["row_count"], table["hot_row_count"]) = (256.into(), 256.into());
     }
     std::fs::write(&workload_file, workloads.to_string()).unwrap();
-    for uses_endpoints in [false, true] {
-        let arguments = "compare --system tierkv --nodes 2 --rate 5000 --duration 1s --json";
+    for (system, uses_endpoints) in [("tierkv-direct", false), ("tierkv", true)] {
+        let arguments = "compare --nodes 2 --rate 5000 --duration 1s --json";
         let mut command = create_bench_command(arguments, directory.path());
-        command.args(uses_endpoints.then_some("--endpoint"));
+        command.args(["--system", system]);
         let report = run_to_json(command.arg("--workloads").arg(workload_file.path()));
         let trial = &report["runs"][0]["trials"][0];
         assert_eq!(report["runs"][0]["wrong_answers"], 0);
