@@ -29,6 +29,12 @@ In a release build, an empty loop ends after 70 ms, and a backtracking pattern a
 Suspending a script during a load would hold the write lock or keep a heap. Instead an unloaded key reads as absent, so that one run finds many, and the request runs again, as it does for erase blocks.
 A savepoint shares the records' buffers, and lets `MULTI` continue after a failed script.
 
+## TIME
+
+**Wrong guess: the transaction's time is enough.** A script that adds a TTL to `TIME` has computed a relative TTL, but the engine saw an absolute one and skipped the check against the store's clock.
+On a node that was 20 s behind after a freeze, a key with 15 s to live was acknowledged and already expired. Now every write of a script that has read `TIME` gets that check, because a stored time can become an expiry later.
+The microseconds that make each result unique were counted for the whole node, so one namespace's clock or calls could put another's `TIME` up to 1 s ahead of its transaction. They are now counted for each slot.
+
 ## Where scripts are stored
 
 | Option | Result |

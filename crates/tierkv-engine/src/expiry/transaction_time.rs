@@ -48,6 +48,12 @@ impl TransactionTime {
         expiry_ms
     }
 
+    /// Records that a script has read the time. It may have derived any write from it, so the commit
+    /// is checked against the store's clock like that of a relative TTL (X4).
+    pub fn record_time_read(&mut self) {
+        self.has_relative_expiry = true;
+    }
+
     /// Makes the transaction store the expiry of the data that it finds expired, even if it changes
     /// nothing else. A DEL that returns 0 is then as durable as one that returns 1.
     pub fn record_write_command(&mut self) {

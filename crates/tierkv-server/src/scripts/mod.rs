@@ -13,6 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tierkv_engine::Engine;
+use tierkv_format::SLOT_COUNT;
 use tierkv_lua::{ScriptDigest, compute_digest};
 use tierkv_runtime::TaskClass;
 use tierkv_store::StoreError;
@@ -42,7 +43,8 @@ pub(crate) struct Scripts {
     fetch_locks: [tokio::sync::Mutex<Option<FailedFetch>>; FETCH_LOCK_COUNT],
     fetch_sequence: AtomicU64,
     poll_start: Once,
-    last_time_us: AtomicU64,
+    /// The latest result of `TIME` in each slot, and then that of the scripts without keys.
+    last_times_us: Box<[AtomicU64]>,
 }
 
 impl Scripts {
@@ -54,18 +56,20 @@ impl Scripts {
             fetch_locks: Default::default(),
             fetch_sequence: AtomicU64::default(),
             poll_start: Once::new(),
-            last_time_us: AtomicU64::default(),
+            last_times_us: (0..=SLOT_COUNT).map(|_| AtomicU64::default()).collect(),
         })
     }
 
-    /// Returns the result of `TIME` in a script. It differs on each call, because scripts use it as a member.
-    pub fn create_time_us(&self, now_ms: u64) -> u64 {
+    /// Returns the result of `TIME` in a script. It differs on each call in `slot`, because scripts use
+    /// it as a member. Slots share no state, because the clocks of their namespaces differ.
+    pub fn create_time_us(&self, slot: Option<u16>, now_ms: u64) -> u64 {
+        let last_time_us = &self.last_times_us[slot.map_or(SLOT_COUNT, usize::from)];
         let now_us = now_ms.saturating_mul(1000);
         let get_next_us = |last_us: u64| match last_us.checked_sub(now_us) {
             Some(..MAX_TIME_LEAD_US) => last_us + 1,
             _ => now_us,
         };
-        get_next_us(self.last_time_us.update(Ordering::Relaxed, Ordering::Relaxed, get_next_us))
+        get_next_us(last_time_us.update(Ordering::Relaxed, Ordering::Relaxed, get_next_us))
     }
 
     pub fn get_cached_text(&self, digest: &ScriptDigest) -> Option<Bytes> {

@@ -228,3 +228,36 @@ async fn scripts_need_the_upgrade() {
         .check_pipeline(&[("EVAL return 1 k", error), ("SCRIPT LOAD return", error)])
         .await;
 }
+
+/// A script that sets `k` to expire `ttl_ms` after the result of `TIME`, and returns its `PTTL`.
+fn create_expiry_call(ttl_ms: u64) -> String {
+    create_call(&format!(
+        "local time = redis.call('time') redis.call('set', 'k', 1) \
+         redis.call('pexpireat', 'k', time[1] * 1000 + math.floor(time[2] / 1000) + {ttl_ms}) \
+         return redis.call('pttl', 'k')"
+    ))
+}
+
+/// To a node that was frozen together with its clocks, the store's clock has stepped forward.
+#[tokio::test(start_paused = true)]
+async fn expiry_from_an_outdated_time_is_not_acknowledged() {
+    let deployment = Deployment::default();
+    let [node] = deployment.start_nodes().await;
+    let mut client = node.connect_to_port(Port::Proxy);
+    assert_eq!(client.call("SET k old").await, "+OK");
+    sleep(Duration::from_millis(1250)).await;
+    deployment.backend.set_clock_offset_ms(20_000);
+    client.check_pipeline(&[(&create_expiry_call(15_000), "-INDETERMINATE")]).await;
+    deployment.backend.set_clock_offset_ms(0);
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(client.call("GET k").await, "$old");
+}
+
+#[tokio::test(start_paused = true)]
+async fn time_of_a_script_is_that_of_its_transaction() {
+    let node = start_single_node(ServerConfig::default()).await;
+    // Each call returns a later microsecond, so this slot's `TIME` ends 50 ms ahead.
+    let other_call = "EVAL for\t_=1,50000\tdo\tredis.call('time')\tend 1 other";
+    let steps = [(other_call, "$null"), (&create_expiry_call(15_000), ":15000")];
+    node.connect().check_pipeline(&steps).await;
+}

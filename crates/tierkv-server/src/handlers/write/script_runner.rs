@@ -152,18 +152,23 @@ impl Host for ScriptHost<'_, '_, '_> {
 
 impl ScriptHost<'_, '_, '_> {
     fn run_keyless_command(
-        &self,
+        &mut self,
         id: CommandId,
         arguments: Arguments<'_>,
         writer: &mut ReplyWriter<'_>,
     ) {
-        let time = match &self.keyspace {
-            Some(keyspace) => keyspace.transaction.time.get_bounds(),
-            None => self.scripts.engine.get_time_source().get_time(),
+        let (time, slot) = match &mut self.keyspace {
+            Some(TransactionKeyspace { transaction, .. }) => {
+                if id == CommandId::Time {
+                    transaction.time.record_time_read();
+                }
+                (transaction.time.get_bounds(), Some(transaction.get_slot()))
+            }
+            None => (self.scripts.engine.get_time_source().get_time(), None),
         };
         match id {
             CommandId::Time if time.is_disputed() => writer.write_error(DISPUTED_TIME_ERROR),
-            CommandId::Time => write_time(self.scripts.create_time_us(time.now_ms), writer),
+            CommandId::Time => write_time(self.scripts.create_time_us(slot, time.now_ms), writer),
             _ => run_stateless_command(id, arguments, time.now_ms, writer)
                 .unwrap_or_else(|refusal| writer.write_error(refusal)),
         }
