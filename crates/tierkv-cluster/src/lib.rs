@@ -44,7 +44,7 @@ mod statistics;
 mod status;
 mod transport;
 
-pub use clients::{ClearGuard, ClientSupport, FlushError, KeyEstimate, SlotHealth};
+pub use clients::{ClearGuard, ClientSupport, FlushError, SlotHealth};
 pub use cluster::{Cluster, ClusterContext};
 pub use config::ClusterConfig;
 pub use confirmation::{
@@ -62,6 +62,6 @@ pub use membership::{
 pub use statistics::ClusterStatistics;
 pub use status::{ClusterStatus, NamespaceStatus, NodeInfo, SlotRange, Topology};
 pub use transport::{
-    MemoryNetwork, Network, NetworkFaults, PeerStream, SlownessMetrics, Socket, UdpNetwork,
-    seed_random_generator,
+    KeyEstimate, MemoryNetwork, Network, NetworkFaults, PeerStream, SlownessMetrics, Socket,
+    UdpNetwork, seed_random_generator,
 };

@@ -10,31 +10,13 @@ use tokio::time::Instant;
 
 use super::{ClientState, ClientSupport};
 use crate::membership::Member;
-use crate::transport::{Attempts, Body};
+use crate::transport::{Attempts, Body, KeyEstimate, NodeUsage};
 
 const USAGE_ATTEMPTS: Attempts = Attempts::new(2, 100);
 /// An estimate of the whole keyspace is reused for this long for each peer, which bounds the request rate.
 const ESTIMATE_LIFETIME_PER_PEER: Duration = Duration::from_millis(25);
 /// Keys are hashed, so these nodes represent a larger cluster.
 const MAX_SAMPLED_PEER_COUNT: usize = 64;
-
-#[derive(Clone, Copy, PartialEq, prost::Message)]
-pub struct KeyEstimate {
-    #[prost(uint64, tag = 1)]
-    namespace_count: u64,
-    #[prost(uint64, tag = 2)]
-    pub key_count: u64,
-    #[prost(uint64, tag = 3)]
-    pub expiring_key_count: u64,
-}
-
-#[derive(Clone, Copy, PartialEq, prost::Message)]
-pub(crate) struct NodeUsage {
-    #[prost(message, required, tag = 1)]
-    keys: KeyEstimate,
-    #[prost(uint64, tag = 2)]
-    entry_connection_count: u64,
-}
 
 /// The latest estimate of the whole keyspace, and when it expires.
 pub(super) type EstimateCache = tokio::sync::Mutex<Option<(KeyEstimate, Instant)>>;

@@ -46,3 +46,21 @@ pub(crate) struct ClearToken {
     #[prost(fixed64, tag = "5")]
     pub process_id: u64,
 }
+
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct KeyEstimate {
+    #[prost(uint64, tag = 1)]
+    pub(crate) namespace_count: u64,
+    #[prost(uint64, tag = 2)]
+    pub key_count: u64,
+    #[prost(uint64, tag = 3)]
+    pub expiring_key_count: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub(crate) struct NodeUsage {
+    #[prost(message, required, tag = 1)]
+    pub keys: KeyEstimate,
+    #[prost(uint64, tag = 2)]
+    pub entry_connection_count: u64,
+}

@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 use prost::Message as _;
 use tierkv_format::ClusterRecord;
 
-use super::client_message::{ClearToken, ClientRequest, RequestKind};
+use super::client_message::{ClearToken, ClientRequest, NodeUsage, RequestKind};
 
 /// Fits an Ethernet frame with IPv6 and UDP headers, so that no message is fragmented.
 pub(crate) const MAX_DATAGRAM_BYTES: usize = 1440;
@@ -106,7 +106,7 @@ pub(crate) enum Body {
     #[prost(message, tag = "73")]
     MeasureUsage(()),
     #[prost(message, tag = "74")]
-    Usage(crate::clients::NodeUsage),
+    Usage(NodeUsage),
     #[prost(message, tag = "80")]
     FetchReports(NamespaceList),
     #[prost(message, tag = "81")]

@@ -10,7 +10,8 @@ mod rpc;
 mod tls;
 
 pub(crate) use self::admission::AdmissionDecision;
-pub(crate) use self::client_message::{ClearToken, ClientRequest, RequestKind};
+pub use self::client_message::KeyEstimate;
+pub(crate) use self::client_message::{ClearToken, ClientRequest, NodeUsage, RequestKind};
 pub(crate) use self::endpoint::{Endpoint, Origin, Peer, Received};
 pub(crate) use self::message::LostWatchList;
 pub use self::message::SlownessMetrics;
