@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use tierkv_cache::CacheDirectory;
-use tierkv_engine::{Engine, EngineError, Namespace};
-use tierkv_format::Feature;
+use tierkv_engine::{Engine, EngineError, Namespace, ReplicaReader, ReplicaRefusal};
 use tierkv_format::id::CLUSTER_RECORD_KEY;
+use tierkv_format::{Feature, NamespaceId};
 use tierkv_runtime::{Task, TaskClass};
 use tierkv_store::{Method, StoreError};
 use tokio::sync::{mpsc, watch};
@@ -15,7 +15,7 @@ use tokio::time::timeout;
 
 use crate::clients::ClientSupport;
 use crate::config::ClusterConfig;
-use crate::confirmation::{Worker, refresh_witnesses};
+use crate::confirmation::{Worker, open_replica_readers, refresh_witnesses};
 use crate::controller::Controller;
 use crate::error::ClusterError;
 use crate::feed::{follow_owners, serve_feeds};
@@ -230,6 +230,15 @@ impl Cluster {
 
     pub fn get_link_support(&self) -> LinkSupport<'_> {
         LinkSupport(&self.0.parts.membership)
+    }
+
+    /// Runs one round with the witnesses of this node's replicas of `namespaces`, and returns a reader for each.
+    /// They may answer the reads that arrived before the call, which needs neither the owners nor the store.
+    pub async fn open_replica_readers(
+        &self,
+        namespaces: &[NamespaceId],
+    ) -> Vec<Result<ReplicaReader, ReplicaRefusal>> {
+        open_replica_readers(&self.0.parts.ownership, namespaces).await
     }
 
     /// Serves an accepted `stream` whose `first_byte` satisfies `is_feed_stream`.

@@ -85,7 +85,7 @@ impl PeerService {
             Body::Update(_) | Body::Sync(_) | Body::SyncReply(_) => {
                 let _ = self.gossip.try_send((origin, body));
             }
-            Body::Votes(_) => parts.transport.deliver_reply(origin, body),
+            Body::Votes(_) | Body::Marks(_) => parts.transport.deliver_reply(origin, body),
             _ if parts.membership.is_stopped() => {}
             _ => {
                 if parts.membership.is_reported_failed() && !origin.is_anonymous() {
@@ -102,6 +102,9 @@ impl PeerService {
     fn handle_request(&mut self, parts: &Arc<Parts>, origin: Origin, body: Body) -> Option<Body> {
         match body {
             Body::Confirm(round) => return Some(self.confirm_round(&round)),
+            Body::ReadMarks(round) => {
+                return Some(Body::Marks(parts.ownership.report_marks(&round)));
+            }
             Body::Ping(()) => return Some(Body::Pong(create_pong(&parts.health))),
             Body::Inspect(number) => {
                 let namespace = parts.node.parse_namespace(number)?;
@@ -115,9 +118,7 @@ impl PeerService {
                 {
                     return Some(Body::Report(parts.ownership.create_report(namespace)));
                 }
-                return Some(Body::Report(
-                    parts.ownership.revoke_epochs_below(namespace, revoke.epoch),
-                ));
+                return Some(Body::Report(parts.ownership.apply_revocation(namespace, revoke)));
             }
             Body::FetchReports(list) => {
                 return parts.ownership.create_sequence_reports(&list).map(Body::Reports);

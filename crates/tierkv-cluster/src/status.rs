@@ -65,6 +65,10 @@ pub struct NamespaceStatus {
     pub state: &'static str,
     pub epoch: Option<u64>,
     pub witnesses: Vec<String>,
+    /// On the owner, the standbys that have a replica.
+    pub replicas: Vec<String>,
+    /// On the owner, why no replica could answer reads if it failed.
+    pub unprotected_reason: Option<&'static str>,
     pub error: Option<Arc<str>>,
 }
 
@@ -192,6 +196,8 @@ pub(crate) fn get_status(parts: &Parts) -> ClusterStatus {
                 state: "remote",
                 epoch: None,
                 witnesses: Vec::new(),
+                replicas: Vec::new(),
+                unprotected_reason: None,
                 error: None,
             };
             is_converged &= status.owner == status.target;
@@ -202,6 +208,11 @@ pub(crate) fn get_status(parts: &Parts) -> ClusterStatus {
                     is_converged &= !is_moving && plan.is_equal_to(&layout.witnesses);
                     status.state = if is_moving { "moving" } else { "serving" };
                     status.epoch = Some(owned.namespace.get_epoch());
+                    status.error = owned.term_error.lock().clone();
+                    status.replicas.extend(
+                        owned.namespace.list_replicas().into_iter().map(|each| each.node_id),
+                    );
+                    status.unprotected_reason = parts.ownership.explain_missing_term(&owned);
                     status.witnesses =
                         plan.list_current().filter_map(|key| get_node_id(Some(key))).collect();
                 }

@@ -55,6 +55,7 @@ impl Namespace {
         let time = self.clock.get_observed_time();
         let visible_batch = self.progress.get_visible_batch();
         if time.is_disputed()
+            || self.find_exposed_write(&[key]).is_some()
             || self.expiry_index.may_be_overdue(key.position, time.now_ms, visible_batch)
         {
             return None;

@@ -57,7 +57,7 @@ mod write;
 pub use backpressure::{Backlog, BackpressureToken};
 pub use clock::{MAX_CLOCK_LEAD_MS, PeerClock, TimeBounds, TimeSource};
 pub use cold_rows::CLIENT_TIMEOUT_REASON;
-pub use commit::CommitWitnesses;
+pub use commit::{CommitWitnesses, Mark};
 pub use config::{CommitMode, EngineConfig};
 pub use direct_read::{DirectRead, RowLoad};
 pub use engine::{Engine, RollbackGuard};
@@ -83,7 +83,8 @@ pub use namespace::Namespace;
 pub use read::Read;
 pub use recovery::{EpochAllocator, rebuild_provisional_runs};
 pub use replica::{
-    FeedEndpoint, FeedMessage, FeedPublisher, FeedQueue, FeedSubscriber, Replica, TreeVersion,
+    FeedEndpoint, FeedMessage, FeedPublisher, FeedQueue, FeedSubscriber, ReadScope, Replica,
+    ReplicaReader, ReplicaRefusal, TreeVersion,
 };
 pub use scan::ScanResult;
 pub use settings::ClusterSettings;

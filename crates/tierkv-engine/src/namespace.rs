@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use parking_lot::Once;
+use parking_lot::{Mutex, Once};
 use tierkv_cache::RowIndex;
 use tierkv_format::{Feature, FeatureSet, Manifest, NamedProcess, NamespaceId};
 use tierkv_runtime::TaskClass;
@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::claim_check::has_no_later_commit;
 use crate::clock::{NamespaceClock, TimeBounds};
-use crate::commit::{Change, ChangeRequest, CommitState};
+use crate::commit::{Change, ChangeRequest, CommitState, TermState};
 use crate::engine::Engine;
 use crate::error::{EngineError, ReadError};
 use crate::expiry::ExpiryIndex;
@@ -44,6 +44,8 @@ pub struct Namespace {
     pub(crate) engine: Arc<Engine>,
     pub(crate) epoch: u64,
     is_serving: AtomicBool,
+    /// See [`Self::get_exposed_batch`]. It changes under the lock of `term_state`.
+    pub(crate) has_exposed_batch: AtomicBool,
     pub(crate) id: NamespaceId,
     pub(crate) rows: Arc<RowState>,
     pub(crate) expiry_index: Arc<ExpiryIndex>,
@@ -53,6 +55,7 @@ pub struct Namespace {
     pub(crate) swap_requests: SwapRequests,
     pub(crate) commit_state: CommitState,
     pub(crate) feed: FeedSource,
+    pub(crate) term_state: Mutex<TermState>,
     pub(crate) commit_wakeup: Arc<Notify>,
     fenced: CancellationToken,
     fence_once: Once,
@@ -103,6 +106,8 @@ impl Namespace {
             swap_requests: SwapRequests::new(),
             commit_state: CommitState::default(),
             feed: FeedSource::default(),
+            term_state: Mutex::default(),
+            has_exposed_batch: false.into(),
             commit_wakeup,
             fenced: CancellationToken::new(),
             fence_once: Once::new(),

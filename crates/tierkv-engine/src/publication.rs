@@ -11,6 +11,7 @@ impl Namespace {
     /// Makes the oldest sent batch visible, and releases its replies (W4).
     pub(crate) fn publish_batch(&self, number: u64) {
         self.writer.publish_batch(self.id, number);
+        self.end_exposure(number);
     }
 
     /// Makes a published tree visible. If `is_flushed`, it holds the rows of the running flush.

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use futures::future::BoxFuture;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use smallvec::SmallVec;
-use tierkv_cache::{AccessKind, Guard, Lookup, RowSnapshot};
+use tierkv_cache::{Guard, Lookup, RowSnapshot};
 use tierkv_format::{Key, Record, RecordKind, RecordRef};
 use tierkv_runtime::instrument::record_probe;
 use tokio::time::Instant;
@@ -16,9 +16,6 @@ use crate::expiry::{QueuedView, ReadSequence};
 use crate::namespace::Namespace;
 use crate::rows::{Runs, Source, View};
 use crate::snapshot::{LoadedRead, QueuedWrites, Snapshot};
-
-/// The number of rows that one command loads at a time.
-const MAX_CONCURRENT_LOAD_COUNT: usize = 1024;
 
 pub enum Read {
     /// It depends on no expiry, so its `required_clock_ms` is zero.
@@ -59,7 +56,7 @@ impl Namespace {
         now_ms: u64,
     ) -> Option<Option<RecordRef<'a>>> {
         self.sample_read(key, now_ms);
-        if self.may_have_overdue_write(key, now_ms) {
+        if self.may_have_overdue_write(key, now_ms) || self.find_exposed_write(&[key]).is_some() {
             return None;
         }
         self.find_live_record(self.index.read(guard), key, now_ms).filter(|_| self.is_serving())
@@ -74,7 +71,9 @@ impl Namespace {
         now_ms: u64,
     ) -> Option<SmallVec<[Option<RecordRef<'a>>; 4]>> {
         let mut keys = keys.peekable();
-        if keys.peek().is_some_and(|key| self.may_have_overdue_write(*key, now_ms)) {
+        if keys.peek().is_some_and(|key| self.may_have_overdue_write(*key, now_ms))
+            || self.get_exposed_batch().is_some()
+        {
             return None;
         }
         let snapshot = self.index.read(guard);
@@ -180,7 +179,8 @@ impl Namespace {
         let may_be_overdue = |key: &Key<'_>| {
             self.expiry_index.may_be_overdue(key.position, time.latest_ms, initial_batch)
         };
-        let included_batch = sequence.get_included_batch(keys);
+        let exposed_batch = self.find_exposed_write(keys);
+        let included_batch = sequence.get_included_batch(keys).max(exposed_batch.unwrap_or(0));
         if included_batch <= initial_batch && !keys.iter().any(may_be_overdue) {
             let prune = |record: RecordRef<'_>| self.prune_record(record, published_clock_ms);
             let view = self.rows.create_view(keys, prune)?;
@@ -202,6 +202,7 @@ impl Namespace {
             Box::new(QueuedWrites {
                 keys: queued_keys,
                 last_batch,
+                exposed_batch,
                 turn: sequence.add_read(keys, last_batch),
                 turn_deadline: None,
                 progress: self.progress.clone(),
@@ -234,34 +235,8 @@ impl Namespace {
         mut read: LoadedRead,
     ) -> Result<LoadedRead, ReadError> {
         let deadline = Instant::now() + self.engine.config.read_timeout.get();
-        let load = |source| self.load_source(&runs, source, deadline);
-        read.records = match sources.into_inner() {
-            Ok([source]) => SmallVec::from_buf([load(source).await?]),
-            Err(sources) => {
-                let has_many_keys = sources.len() > MAX_CONCURRENT_LOAD_COUNT;
-                let loads = stream::iter(sources).map(|source| {
-                    let is_reserved = has_many_keys && matches!(source, Source::Tree(_));
-                    let rows = &self.rows;
-                    load(source).map(
-                        move |row| if is_reserved { rows.reserve_short_row(row?) } else { row },
-                    )
-                });
-                loads.buffered(MAX_CONCURRENT_LOAD_COUNT).try_collect().await?
-            }
-        };
+        read.records = self.rows.load_sources(sources, &runs, deadline).await?;
         Ok(LoadedRead { published_clock_ms: self.get_published_clock_ms(), ..read })
-    }
-
-    async fn load_source(
-        &self,
-        runs: &Runs,
-        source: Source,
-        deadline: Instant,
-    ) -> Result<Record, ReadError> {
-        match source {
-            Source::Ram(record) => Ok(record),
-            Source::Tree(key) => self.rows.load_row(runs, key, deadline, AccessKind::Read).await,
-        }
     }
 }
 

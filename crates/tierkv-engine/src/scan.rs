@@ -11,7 +11,7 @@ use crate::clock::TimeBounds;
 use crate::error::{ReadError, TreeError};
 use crate::namespace::Namespace;
 use crate::rows::DirtyPage;
-use crate::snapshot::{Snapshot, get_live_record};
+use crate::snapshot::{EXPOSED_WRITE_REASON, Snapshot, get_live_record, wait_for_commit};
 
 /// The live records of a range of positions.
 pub struct ScanResult {
@@ -78,6 +78,9 @@ impl Namespace {
         now_ms: u64,
     ) -> Result<Page, ReadError> {
         let deadline = Instant::now() + self.engine.config.read_timeout.get();
+        if let Some(batch) = self.get_exposed_batch() {
+            wait_for_commit(&self.progress, batch, deadline, EXPOSED_WRITE_REASON).await?;
+        }
         while Instant::now() < deadline {
             let initial_batch = self.progress.get_visible_batch();
             let may_be_overdue = self.expiry_index.may_have_overdue_request(now_ms);

@@ -64,11 +64,29 @@ pub(crate) fn get_live_record(
     Ok(((record.get_kind() != RecordKind::Tombstone).then_some(record), required_clock_ms))
 }
 
+pub(crate) const EXPOSED_WRITE_REASON: &str =
+    "the witnesses have not confirmed a write that a replica may have shown";
+
+/// Waits until `batch` is visible, and fails with `reason` at `deadline`.
+pub(crate) async fn wait_for_commit(
+    progress: &Progress,
+    batch: u64,
+    deadline: Instant,
+    reason: &'static str,
+) -> Result<(), ReadError> {
+    timeout_at(deadline, progress.wait_for_batch(batch))
+        .await
+        .map_err(|_| TreeError::Unavailable(reason.into()))?
+        .map_err(|_| ReadError::NotOwner)
+}
+
 /// The queued writes of a read's keys, at the instant of the read.
 pub(crate) struct QueuedWrites {
     pub keys: Vec<QueuedKey>,
     /// The last batch that the read may include.
     pub last_batch: u64,
+    /// The read must include this batch, which a replica may have shown (Q3).
+    pub exposed_batch: Option<u64>,
     pub turn: ReadTurn,
     pub progress: Arc<Progress>,
     pub deadline: Instant,
@@ -126,12 +144,8 @@ impl QueuedWrites {
     /// Waits for the commit of the writes, and applies them to `records`.
     async fn apply_after_commit(&mut self, records: &mut [Record]) -> Result<(), ReadError> {
         record_probe("engine.expired_read_waits_for_commit");
-        timeout_at(self.deadline, self.progress.wait_for_batch(self.last_batch))
-            .await
-            .map_err(|_| {
-                TreeError::Unavailable("a queued write decides whether the key has expired".into())
-            })?
-            .map_err(|_| ReadError::NotOwner)?;
+        let reason = "a queued write decides whether the key has expired";
+        wait_for_commit(&self.progress, self.last_batch, self.deadline, reason).await?;
         self.apply_visible_batches(records);
         Ok(())
     }
@@ -179,6 +193,11 @@ impl LoadedRead {
                 Some(deadline) => Box::pin(timeout_at(deadline, turn)).await.map_err(|_| {
                     TreeError::Unavailable("an earlier read of the connection is not ready".into())
                 })?,
+            }
+            if let Some(batch) = queued.exposed_batch {
+                record_probe("engine.read_waits_for_exposed_write");
+                let QueuedWrites { progress, deadline, .. } = &**queued;
+                Box::pin(wait_for_commit(progress, batch, *deadline, EXPOSED_WRITE_REASON)).await?;
             }
             queued.apply_visible_batches(&mut self.records);
         }

@@ -17,10 +17,10 @@ define_statistics! {
         memtable_bytes: u64 => Gauge,
         /// The memory of the keys that are blocked after `ERASE`.
         block_filter_bytes: u64 => Gauge,
-/// The namespaces of other nodes of which this node has a replica.
-replica_count: u64 => Gauge.with_name("replicas"),
-/// The memory of the feeds, and of the unflushed rows of replicas.
-replica_bytes: u64 => Gauge,
+        /// The namespaces of other nodes of which this node has a replica.
+        replica_count: u64 => Gauge.with_name("replicas"),
+        /// The memory of the feeds, and of the unflushed rows of replicas.
+        replica_bytes: u64 => Gauge,
         /// The time between commits, which exceeds `commit_interval` while the store throttles uploads.
         commit_interval_ms: u64 => Gauge.with_name_in_seconds("commit_interval_seconds"),
         /// Whether throttling by the store has lengthened the time between commits.
@@ -66,20 +66,22 @@ replica_bytes: u64 => Gauge,
         write_delay_ms_total.with_name_in_seconds("write_delay_seconds_total"),
         /// Failed steps of flushes, compaction, erasure and garbage collection.
         maintenance_errors_total,
-/// Subscriptions that this owner ended because the standby was too far behind.
-feed_overflows_total,
-/// Replicas that this node discarded for lack of memory, or because it could not apply their feed.
-replica_resets_total,
-/// Answers of owners that were compared with those of this node's replicas.
-replica_samples_total,
-/// The part of `replica_samples_total` that differed. Any value above 0 is a bug.
-replica_mismatches_total,
-/// Takeovers that continued with the rows of a replica.
-replica_promotions_total,
+        /// Subscriptions that this owner ended because the standby was too far behind.
+        feed_overflows_total,
+        /// Replicas that this node discarded for lack of memory, or because it could not apply their feed.
+        replica_resets_total,
+        /// Answers of owners that were compared with those of this node's replicas.
+        replica_samples_total,
+        /// The part of `replica_samples_total` that differed. Any value above 0 is a bug.
+        replica_mismatches_total,
+        /// Takeovers that continued with the rows of a replica.
+        replica_promotions_total,
         /// Sampled reads of other nodes' clients that this node's replicas looked up.
         standby_sampled_reads_total,
         /// The part of `standby_sampled_reads_total` that needed the object store here, but not on the owner.
         standby_sampled_misses_total,
+        /// Reads that this node's replicas answered.
+        replica_reads_total,
     }
 }
 

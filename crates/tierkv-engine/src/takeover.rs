@@ -158,6 +158,7 @@ impl Claim {
             read_lease_ms: 0,
             predecessor,
             is_released: false,
+            term: claim.manifest.get_open_term().cloned(),
             owner_epoch: None,
             ledger: engine.get_activation_ledger(&claim.manifest, &recovered, clock_ms),
             clock_ms,

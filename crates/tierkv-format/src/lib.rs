@@ -42,7 +42,7 @@ pub use key::{
     Key, KeyHasher, NamespaceId, OwnedKey, Position, SLOT_COUNT, SlotMap, get_position_slot,
     get_slot,
 };
-pub use manifest::{LogEntry, Manifest, NamedOwner, NamedProcess};
+pub use manifest::{LogEntry, Manifest, NamedOwner, NamedProcess, Term};
 pub use record::{Expiry, Record, RecordKind, RecordRef, Retention};
 pub use request::RequestId;
 pub use run_index::{ObjectInfo, RunIndex};

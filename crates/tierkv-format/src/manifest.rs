@@ -39,6 +39,18 @@ pub struct NamedOwner {
     pub read_lease_ms: u64,
 }
 
+/// A period of one epoch in which a replica may answer reads (Q1).
+#[derive(Clone, PartialEq, Eq, Serialize, prost::Message)]
+pub struct Term {
+    /// The sequence number of the manifest that opened it.
+    #[prost(uint64, tag = "1")]
+    pub number: u64,
+    #[prost(message, required, tag = "2")]
+    pub replica: NamedProcess,
+    #[prost(message, repeated, tag = "3")]
+    pub witnesses: Vec<NamedProcess>,
+}
+
 /// One group commit that is not yet in a sorted run.
 #[derive(Clone, PartialEq, Eq, Serialize, prost::Message)]
 pub struct LogEntry {
@@ -151,6 +163,10 @@ pub struct Manifest {
     /// The revision of the cluster record whose settings the writer of this manifest used (B5).
     #[prost(uint64, tag = "70")]
     pub settings_revision: u64,
+    /// A term that may not have ended. See [`Manifest::get_open_term`].
+    #[prost(message, optional, tag = "90")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub term: Option<Term>,
     /// Where a repair may have dropped both records of an ERASE (B7).
     #[prost(message, repeated, tag = "71")]
     pub lost_erasures: Vec<LostRange>,
@@ -243,6 +259,12 @@ impl Manifest {
         }
         let open = self.attachments.last_mut().filter(|last| last.through_batch.is_none());
         open.expect("an attachment is open").through_batch = Some(self.last_batch);
+    }
+
+    /// Returns the term that a successor must end before it serves (Q7). A release follows the end of
+    /// the term, or of all processes.
+    pub fn get_open_term(&self) -> Option<&Term> {
+        self.term.as_ref().filter(|_| self.owner.is_some() && !self.is_released)
     }
 
     /// Returns the epoch in which `owner` served.

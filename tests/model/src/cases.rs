@@ -9,6 +9,7 @@ use crate::{abandoned_writes, admission, clock, damage, init, repair, requests, 
 
 pub fn list_cases() -> Vec<Case> {
     let mut cases = list_ownership_cases();
+    cases.extend(crate::replica_reads::list_cases());
     cases.extend(list_small_cases("abandoned writes", abandoned_writes::AbandonedWrites, {
         use abandoned_writes::Defect::*;
         &[

@@ -29,6 +29,7 @@ mod pipeline;
 mod planned_moves;
 mod receipts;
 mod repair;
+mod replica_reads;
 mod requests;
 mod runs;
 mod snapshots;

@@ -177,6 +177,14 @@ impl KeyClient {
     }
 
     async fn read_key(&mut self) {
+        let (world, was_visible) = (&self.client.world, self.round.is_visible.load(Relaxed));
+        if world.parameters.has_replicas
+            && let Some(reply) =
+                crate::replica_reads::read_from_replica(world, vec![self.key.clone()]).await
+            && let Some(value) = parse_value(&reply)
+        {
+            self.check_value(value, was_visible);
+        }
         let was_visible = self.round.is_visible.load(Relaxed);
         let reply = self.client.send_command(self.round.tag, &format!("GET {}", self.key)).await;
         if let Some(value) = reply.as_ref().and_then(parse_value) {

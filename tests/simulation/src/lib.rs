@@ -21,6 +21,7 @@ pub mod parameters;
 pub mod process;
 pub mod random;
 pub mod recovery;
+pub mod replica_reads;
 pub mod request;
 pub mod request_path;
 pub mod resp;
@@ -153,7 +154,12 @@ pub async fn run_random_scenario(world: Arc<World>) {
         sleep(REPLICA_START_TIME).await;
     }
     let start_client = |_| world.spawn(workload::run_client(world.clone(), stop.clone()));
-    let clients: Vec<_> = (0..parameters.client_count).map(start_client).collect();
+    let mut clients: Vec<_> = (0..parameters.client_count).map(start_client).collect();
+    let polled_keys = (0..parameters.key_count.min(6)).filter(|_| parameters.has_replicas);
+    clients.extend(
+        polled_keys
+            .map(|key| world.spawn(replica_reads::poll_key(world.clone(), key, stop.clone()))),
+    );
     let _expiry_clients = (parameters.has_expiry_clients)
         .then(|| world.spawn(expiry::run_expiry_clients(world.clone(), stop.clone())));
     let row_clients = (parameters.has_expiry_clients)

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tierkv_cluster::ClusterConfig;
 use tierkv_engine::{ClusterSettings, CommitMode};
-use tierkv_format::Compression;
+use tierkv_format::{Compression, Feature, FeatureSet};
 use tierkv_node::memory::{MemoryBudget, MemoryOverrides};
 use tierkv_node::node::NodeConfig;
 use tierkv_store::Latency;
@@ -70,7 +70,7 @@ pub struct Parameters {
     pub has_collections: bool,
     pub has_snapshots: bool,
     pub has_scripts: bool,
-    /// Whether the clients and the faults wait for the replicas to start.
+    /// Whether the clients and the faults wait for the replicas to start, and some clients read from them.
     pub has_replicas: bool,
 
     pub fault_kinds: Vec<FaultKind>,
@@ -252,6 +252,16 @@ impl Parameters {
     pub fn with_replicas(mut self) -> Self {
         self.node.cluster.standby_interval.get_or_insert(Duration::from_secs(30).into());
         Self { has_replicas: true, node_count: self.node_count.max(3), ..self }
+    }
+
+    /// A term narrows availability, so only the runs with replica clients have terms.
+    pub fn get_features(&self) -> FeatureSet {
+        let omitted = FeatureSet::from_features(if self.has_replicas {
+            &[]
+        } else {
+            &[Feature::ReplicaReads]
+        });
+        FeatureSet::from_bits(FeatureSet::SUPPORTED.to_bits() & !omitted.to_bits())
     }
 
     pub fn has_erase_blocks(&self) -> bool {

@@ -103,7 +103,7 @@ impl World {
             &true_time,
             &store,
             parameters.namespace_count,
-            tierkv_format::FeatureSet::SUPPORTED,
+            parameters.get_features(),
         )
         .await;
         backend.set_latency(parameters.store_latency);

@@ -6,10 +6,11 @@ use async_trait::async_trait;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use tierkv_engine::{CommitWitnesses, Namespace};
+use tierkv_engine::{CommitWitnesses, Mark, Namespace};
+use tierkv_format::{NamespaceId, Term};
 use tierkv_runtime::instrument::record_probe;
 
-use crate::ownership::{Ownership, WitnessPlan};
+use crate::ownership::{Ownership, WitnessPlan, end_term};
 use crate::transport::{
     Attempts, Body, Confirm, ConfirmEntry, MAX_ROUND_NAMESPACES, Verdict, Votes,
 };
@@ -40,14 +41,32 @@ impl CommitWitnesses for Ownership {
         }
         !join_all(rounds).await.contains(&false)
     }
+
+    async fn end_term(&self, namespace: NamespaceId, term: &Term) -> bool {
+        let result = end_term(self, namespace, term, false).await;
+        if let Some(owned) = self.routes.get_owned(namespace) {
+            *owned.term_error.lock() = result.as_ref().err().map(|blocked| {
+                let causes = blocked.describe_causes();
+                format!("namespace {namespace} cannot stop its replica's reads while {causes}")
+                    .into()
+            });
+        }
+        result.is_ok()
+    }
 }
 
 /// Returns whether each of `namespaces` is confirmed by a quorum of `plan`, or is fenced.
 async fn run_round(ownership: &Ownership, plan: &WitnessPlan, namespaces: &[&Namespace]) -> bool {
-    let create_entry = |namespace: &&Namespace| ConfirmEntry {
-        namespace: namespace.get_id().into(),
-        epoch: namespace.get_epoch(),
-        ..ConfirmEntry::default()
+    let create_entry = |namespace: &&Namespace| {
+        let (Mark { term, batch, clock_ms }, epoch) = (namespace.get_mark(), namespace.get_epoch());
+        ConfirmEntry {
+            namespace: namespace.get_id().into(),
+            epoch,
+            clock_ms,
+            sequence: 0,
+            term,
+            batch,
+        }
     };
     let request = Body::Confirm(Confirm {
         entries: namespaces.iter().map(create_entry).collect(),

@@ -395,6 +395,10 @@ impl NamespaceManager {
             record_probe("cluster.revoked_after_activation");
             revoke().await?;
         }
+        // The replica answers reads until now.
+        if !is_bug_planted("serve_before_term_ends") {
+            revocation::end_inherited_term(ownership, &manifest, false).await?;
+        }
         let activated = published.start_namespace(ownership.witness_table.get_clock_ms(namespace));
         activated.wait_for_ledger().await;
         let failover_time = ownership.failover_times.record_activation(namespace);

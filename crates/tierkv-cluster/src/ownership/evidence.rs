@@ -11,6 +11,8 @@ use crate::transport::NamespaceReport;
 
 /// Allows for monotonic clocks that run at different rates during [`READ_VALIDITY`].
 const CLOCK_RATE_MARGIN: Duration = Duration::from_millis(500);
+/// With `presume_exit`, a process counts as exited once it has been superseded for this long.
+pub(super) const PRESUMPTION_TIME: Duration = READ_VALIDITY.saturating_add(CLOCK_RATE_MARGIN);
 /// The process ID of a witness that release 0.1.0 has named. It stands for all processes of that node.
 pub(super) const ANY_PROCESS: u64 = 0;
 
@@ -43,7 +45,7 @@ pub(crate) enum Evidence {
 }
 
 impl Evidence {
-    const EXITED: Self = Self::Revoked { clock_history: Duration::ZERO };
+    pub const EXITED: Self = Self::Revoked { clock_history: Duration::ZERO };
 
     /// `report` comes from any process that has the node ID of `named`.
     pub fn from_report(named: &NamedProcess, report: &NamespaceReport) -> Option<Self> {

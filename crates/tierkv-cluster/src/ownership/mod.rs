@@ -16,6 +16,7 @@ mod routing;
 mod standby;
 mod state;
 mod supervisor;
+mod terms;
 mod witness;
 mod witness_change;
 mod witness_table;
@@ -23,7 +24,7 @@ mod witness_table;
 pub(crate) use self::handover::{drain_namespaces, hand_over_namespace, release_all_namespaces};
 pub(crate) use self::owned::{OwnedNamespace, WitnessPlan};
 pub(crate) use self::purge::{purge_at_start, purge_periodically};
-pub(crate) use self::revocation::MAX_CLOCK_LEAD;
+pub(crate) use self::revocation::{MAX_CLOCK_LEAD, end_term};
 pub(crate) use self::rollback::{
     load_sequences, restore_sequences, save_sequences, save_sequences_periodically,
 };

@@ -78,6 +78,8 @@ pub(crate) struct OwnedNamespace {
     pub(super) keeps_serving_reads: AtomicBool,
     /// All writes are published, and no further one is accepted.
     pub(super) is_read_only: AtomicBool,
+    /// Why the last attempt to end the term failed.
+    pub term_error: Mutex<Option<Arc<str>>>,
     pub activation_time: Instant,
     /// When this or an earlier owner last took the namespace from a node that did not release it.
     pub failover_time: Option<Instant>,
@@ -93,6 +95,7 @@ impl OwnedNamespace {
     ) -> Self {
         Self {
             namespace,
+            term_error: Mutex::default(),
             activation_time: Instant::now(),
             failover_time,
             plan: Mutex::new(Arc::new(WitnessPlan::new(witnesses, witnesses))),

@@ -62,7 +62,9 @@ pub(super) async fn fetch_peer_sequences(ownership: &Ownership, namespace: Names
 async fn fetch_sequences(ownership: &Ownership, peer: &Member, namespaces: &[NamespaceId]) {
     let request = match *namespaces {
         // Epoch 0 revokes nothing. Unlike `Inspect`, the request causes no head read.
-        [namespace] => Body::Revoke(Revoke { namespace: namespace.into(), ..Revoke::default() }),
+        [namespace] => {
+            Body::Revoke(Revoke { ended_term: 0, namespace: namespace.into(), ..Revoke::default() })
+        }
         _ => Body::FetchReports(NamespaceList {
             namespaces: namespaces.iter().copied().map(u32::from).collect(),
         }),

@@ -5,17 +5,20 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tierkv_format::{Manifest, NamedOwner, NamedProcess, NamespaceId};
+use tierkv_format::{Manifest, NamedOwner, NamedProcess, NamespaceId, Term};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use super::evidence::{ANY_PROCESS, Evidence, RevocationTracker, get_named_owner};
+use super::evidence::{
+    ANY_PROCESS, Evidence, PRESUMPTION_TIME, RevocationTracker, get_named_owner,
+};
 use super::state::Ownership;
 use crate::hash::{NodeKey, hash_node_id};
+use crate::placement::get_read_quorum;
 use crate::transport::{Attempts, Body, NamespaceReport, Revoke};
 
 /// How far a namespace clock may lead the wall clock through rounding. A successor waits this much longer.
@@ -30,7 +33,7 @@ const TIME_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The revocation cannot finish while the processes of `unreachable_node_ids` are silent, and those
 /// of `superseded_node_ids` are not known to have exited.
-#[derive(Debug, thiserror::Error)]
+#[derive(Debug, Default, thiserror::Error)]
 pub(crate) struct RevocationBlocked {
     owner: String,
     unreachable_node_ids: Vec<String>,
@@ -42,10 +45,9 @@ impl RevocationBlocked {
     pub fn is_owner_unreachable(&self) -> bool {
         self.unreachable_node_ids.contains(&self.owner)
     }
-}
 
-impl fmt::Display for RevocationBlocked {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+    /// Returns the nodes that an operator must act on, and how.
+    pub fn describe_causes(&self) -> String {
         let causes = [
             (
                 "these nodes are unreachable",
@@ -62,7 +64,13 @@ impl fmt::Display for RevocationBlocked {
         ];
         let causes = (causes.iter().filter(|(_, node_ids, _)| !node_ids.is_empty()))
             .map(|(cause, node_ids, action)| format!("{cause}: {}; {action}", node_ids.join(", ")));
-        let causes = Vec::from_iter(causes).join("; and while ");
+        Vec::from_iter(causes).join("; and while ")
+    }
+}
+
+impl fmt::Display for RevocationBlocked {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let causes = self.describe_causes();
         write!(formatter, "its former owner {} cannot be revoked while {causes}", self.owner)
     }
 }
@@ -100,7 +108,11 @@ pub(super) async fn check_revocation(
     ownership: &Ownership,
     manifest: &Manifest,
 ) -> Result<bool, RevocationBlocked> {
-    let revocations = collect_evidence(ownership, manifest, None).await?;
+    let (revocations, ()) = try_join(
+        collect_evidence(ownership, manifest, None),
+        end_inherited_term(ownership, manifest, true),
+    )
+    .await?;
     Ok(revocations.iter().any(|revocation| revocation.has_running_process))
 }
 
@@ -128,6 +140,64 @@ pub(super) async fn revoke_owner(
             result = wait_for_revocation(ownership, manifest, epoch) => return result,
         }
     }
+}
+
+/// Ends the term of `manifest`, if it has one. With `is_check`, it only asks whether that is possible.
+pub(super) async fn end_inherited_term(
+    ownership: &Ownership,
+    manifest: &Manifest,
+    is_check: bool,
+) -> Result<(), RevocationBlocked> {
+    let Some((term, owner)) = manifest.get_open_term().zip(manifest.owner.as_ref()) else {
+        return Ok(());
+    };
+    let result = end_term(ownership, manifest.namespace as NamespaceId, term, is_check).await;
+    result.map_err(|blocked| RevocationBlocked { owner: owner.node_id.clone(), ..blocked })
+}
+
+/// Returns once the replica of `term`, or so many witnesses that it gets no quorum, have ended it or exited (Q7).
+pub(crate) async fn end_term(
+    ownership: &Ownership,
+    namespace: NamespaceId,
+    term: &Term,
+    is_check: bool,
+) -> Result<(), RevocationBlocked> {
+    let revoke = Revoke { namespace: namespace.into(), epoch: 0, ended_term: term.number };
+    let mut replies = FuturesUnordered::new();
+    let others = term.witnesses.iter().filter(|witness| **witness != term.replica);
+    for named in [&term.replica].into_iter().chain(others) {
+        replies.push(async move {
+            let evidence =
+                find_evidence(ownership, named, namespace, (!is_check).then_some(revoke)).await;
+            match evidence {
+                Some(Evidence::Superseded { age }) if ownership.node.config.presume_exit => {
+                    sleep(PRESUMPTION_TIME.saturating_sub(age)).await;
+                    (named, Some(Evidence::EXITED))
+                }
+                _ => (named, evidence),
+            }
+        });
+    }
+    let mut missing_count = match is_bug_planted("one_witness_ends_term") {
+        true => 1,
+        false => get_read_quorum(term.witnesses.len()),
+    };
+    let mut blocked = RevocationBlocked::default();
+    while let Some((named, evidence)) = replies.next().await {
+        match evidence {
+            Some(Evidence::Revoked { .. }) if *named == term.replica || missing_count <= 1 => {
+                return Ok(());
+            }
+            Some(Evidence::Revoked { .. }) => missing_count -= 1,
+            Some(Evidence::Superseded { .. }) => {
+                blocked.superseded_node_ids.push(named.node_id.clone())
+            }
+            None => blocked.unreachable_node_ids.push(named.node_id.clone()),
+        }
+    }
+    blocked.unreachable_node_ids.sort();
+    blocked.superseded_node_ids.sort();
+    Err(blocked)
 }
 
 async fn wait_for_revocation(
@@ -180,11 +250,12 @@ async fn collect_owner_evidence(
         Duration::from_millis(stored_lease_ms),
         ownership.node.config.presume_exit || is_bug_planted("presume_exit_by_default"),
     );
+    let revoke = epoch.map(|epoch| Revoke { namespace: namespace.into(), epoch, ended_term: 0 });
     let processes = [vec![owner.process], owner.witnesses].concat();
     let mut replies = FuturesUnordered::new();
     for (index, named) in processes.iter().enumerate() {
         replies.push(
-            find_evidence(ownership, named, namespace, epoch).map(move |reply| (index, reply)),
+            find_evidence(ownership, named, namespace, revoke).map(move |reply| (index, reply)),
         );
     }
     while tracker.get_activation_delay().is_none()
@@ -222,11 +293,11 @@ async fn find_evidence(
     ownership: &Ownership,
     named: &NamedProcess,
     namespace: NamespaceId,
-    epoch: Option<u64>,
+    revoke: Option<Revoke>,
 ) -> Option<Evidence> {
     let key = hash_node_id(&named.node_id);
     let ask_process = async {
-        let report = request_report(ownership, key, namespace, epoch).await?;
+        let report = request_report(ownership, key, namespace, revoke).await?;
         if named.process_id == ANY_PROCESS && !is_bug_planted("revoke_by_node_id") {
             // The report says nothing about the node's former processes, which may still vote.
             let registration = ownership.membership.refresh_registration(&named.node_id).await?;
@@ -239,7 +310,7 @@ async fn find_evidence(
         Evidence::from_report(named, &report)
     };
     let ask_store = async {
-        sleep(epoch.map_or(REGISTRATION_DELAY, |_| REGISTRATION_DELAY_AFTER_CLAIM)).await;
+        sleep(revoke.map_or(REGISTRATION_DELAY, |_| REGISTRATION_DELAY_AFTER_CLAIM)).await;
         let registration = ownership.membership.refresh_registration(&named.node_id).await?;
         let mut evidence = Evidence::from_registration(named, &registration)?;
         let process_ids = [named.process_id, registration.get_member()?.process_id];
@@ -262,23 +333,20 @@ async fn find_evidence(
     }
 }
 
-/// Asks the latest known process of the node `key`, and tells it `epoch` if there is one.
+/// Asks the latest known process of the node `key`, and sends it `revoke` if there is one.
 async fn request_report(
     ownership: &Ownership,
     key: NodeKey,
     namespace: NamespaceId,
-    epoch: Option<u64>,
+    revoke: Option<Revoke>,
 ) -> Option<NamespaceReport> {
     if key == ownership.node.key {
-        return Some(match epoch {
-            Some(epoch) => ownership.revoke_epochs_below(namespace, epoch),
+        return Some(match revoke {
+            Some(revoke) => ownership.apply_revocation(namespace, revoke),
             None => ownership.create_report(namespace),
         });
     }
-    let request = match epoch {
-        Some(epoch) => Body::Revoke(Revoke { namespace: namespace.into(), epoch }),
-        None => Body::Inspect(namespace.into()),
-    };
+    let request = revoke.map_or(Body::Inspect(namespace.into()), Body::Revoke);
     let member = ownership.membership.get_member(key)?;
     let report = ownership.transport.get_report(&member, request, ATTEMPTS).await?;
     ownership.witness_table.raise_clock(namespace, report.clock_ms);

@@ -3,13 +3,13 @@
 use std::sync::atomic::Ordering::SeqCst;
 
 use tierkv_engine::{EngineError, Head, read_head};
-use tierkv_format::NamespaceId;
 use tierkv_format::id::get_manifest_key;
-use tierkv_runtime::instrument::record_probe;
+use tierkv_format::{NamespaceId, Term};
+use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 
 use super::latest_commits::LatestCommit;
 use super::state::Ownership;
-use crate::transport::{Confirm, ConfirmEntry, NamespaceReport, Verdict, Votes};
+use crate::transport::{Confirm, ConfirmEntry, NamespaceReport, Revoke, Verdict, Votes};
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum HeadError {
@@ -46,10 +46,37 @@ impl Ownership {
         }
     }
 
+    fn can_vote(&self, round: &Confirm) -> bool {
+        self.membership.has_registration_lease()
+            && (round.is_owner_registered || !self.membership.has_unconfirmed_pause())
+    }
+
+    /// Answers a replica's round.
+    pub fn report_marks(&self, round: &Confirm) -> Confirm {
+        let can_vote = self.can_vote(round);
+        let find_mark = |entry: &ConfirmEntry| {
+            let namespace = self.node.parse_namespace(entry.namespace).filter(|_| can_vote)?;
+            let batch = self.witness_table.get_marked_batch(namespace, entry.term)?;
+            Some(ConfirmEntry {
+                batch,
+                clock_ms: self.witness_table.get_clock_ms(namespace),
+                ..*entry
+            })
+        };
+        let entries = round.entries.iter().map(|entry| find_mark(entry).unwrap_or_default());
+        Confirm { entries: entries.collect(), is_owner_registered: false }
+    }
+
+    /// Returns whether `term` names this process as its replica, and this process has not ended it.
+    pub fn is_replica_of(&self, namespace: NamespaceId, term: &Term) -> bool {
+        term.replica.process_id == self.node.process_id
+            && (!self.witness_table.has_term_ended(namespace, term.number)
+                || is_bug_planted("replica_answers_ended_term"))
+    }
+
     /// Answers a confirmation round.
     pub fn vote_on_round(&self, round: &Confirm) -> Votes {
-        let can_vote = self.membership.has_registration_lease()
-            && (round.is_owner_registered || !self.membership.has_unconfirmed_pause());
+        let can_vote = self.can_vote(round);
         let revocation_count = can_vote.then(|| self.witness_table.get_revocation_count());
         let verdicts = round.entries.iter().map(|entry| {
             match self.node.parse_namespace(entry.namespace).filter(|_| can_vote) {
@@ -76,12 +103,15 @@ impl Ownership {
             return Verdict::Abstained;
         }
         self.record_commit(namespace, entry.sequence);
+        if entry.term > 0 {
+            self.witness_table.record_mark(namespace, entry.term, entry.batch);
+        }
         Verdict::Confirmed
     }
 
-    /// Applies a successor's revocation.
-    pub fn revoke_epochs_below(&self, namespace: NamespaceId, epoch: u64) -> NamespaceReport {
-        self.observe_epoch(namespace, epoch);
+    pub fn apply_revocation(&self, namespace: NamespaceId, revoke: Revoke) -> NamespaceReport {
+        self.witness_table.end_term(namespace, revoke.ended_term);
+        self.observe_epoch(namespace, revoke.epoch);
         self.create_report(namespace)
     }
 

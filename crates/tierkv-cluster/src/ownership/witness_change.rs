@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tierkv_format::NamedProcess;
+use tierkv_format::{Feature, NamedProcess};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::owned::{OwnedNamespace, WitnessPlan};
 use super::state::Ownership;
+use super::terms::update_term;
 use crate::membership::Member;
 use crate::placement::get_read_quorum;
 use crate::transport::{Attempts, Body};
@@ -19,12 +20,14 @@ use crate::transport::{Attempts, Body};
 /// long, with the store available, to take over before it names witnesses from its own side.
 const MINORITY_DELAY: Duration = Duration::from_secs(3);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const TERM_UPDATE_INTERVAL: Duration = Duration::from_millis(500);
+const FEATURE_POLL_INTERVAL: Duration = Duration::from_secs(30);
 
 pub(super) fn list_processes(members: &[Arc<Member>]) -> Vec<NamedProcess> {
     members.iter().map(|member| member.to_named_process()).collect()
 }
 
-/// Keeps the witnesses of `owned` equal to the layout's. Returns only if a change fails.
+/// Keeps the witnesses of `owned` equal to the layout's, and its term open. Returns only if a change fails.
 pub(super) async fn maintain_witnesses(
     ownership: &Ownership,
     owned: &OwnedNamespace,
@@ -34,8 +37,17 @@ pub(super) async fn maintain_witnesses(
         let proposed = ownership
             .placement
             .wait_for_layout(|layout| !owned.get_plan().is_equal_to(&layout.witnesses));
-        let proposed = proposed.await.witnesses.clone();
-        if !prepare_change(ownership, owned, &current, &proposed).await {
+        let has_terms = owned.namespace.has_feature(Feature::ReplicaReads);
+        let interval = if has_terms { TERM_UPDATE_INTERVAL } else { FEATURE_POLL_INTERVAL };
+        let Ok(layout) = timeout(interval, proposed).await else {
+            update_term(ownership, owned).await;
+            continue;
+        };
+        let proposed = layout.witnesses.clone();
+        if !prepare_change(ownership, owned, &current, &proposed).await
+            || !(is_bug_planted("witness_change_keeps_term")
+                || owned.namespace.try_end_term().await)
+        {
             sleep(RETRY_INTERVAL).await;
             continue;
         }

@@ -1,4 +1,4 @@
-//! The highest epoch and namespace time that this process has seen for each namespace. Both only increase.
+//! The highest epoch, time and mark that this process has seen for each namespace. They only increase.
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -14,6 +14,10 @@ struct WitnessState {
     has_read_head: AtomicBool,
     /// This process may have confirmed `epoch`.
     is_confirmed: AtomicBool,
+    /// The term and the batch of the highest mark whose epoch was confirmed.
+    mark: Mutex<(u64, u64)>,
+    /// This process takes no part in this term or an earlier one, as a witness or as the replica.
+    ended_term: AtomicU64,
 }
 
 pub(crate) struct WitnessTable {
@@ -60,6 +64,29 @@ impl WitnessTable {
             state.is_confirmed.store(true, SeqCst);
         }
         is_current
+    }
+
+    pub fn record_mark(&self, namespace: NamespaceId, term: u64, batch: u64) {
+        let mut mark = self.get_state(namespace).mark.lock();
+        if (term, batch) > *mark || is_bug_planted("mark_decreases") {
+            *mark = (term, batch);
+        }
+    }
+
+    /// Returns the marked batch of `term` until that ends, also if its epoch is revoked (Q4).
+    pub fn get_marked_batch(&self, namespace: NamespaceId, term: u64) -> Option<u64> {
+        let (marked_term, batch) = *self.get_state(namespace).mark.lock();
+        let is_open =
+            !self.has_term_ended(namespace, term) || is_bug_planted("witness_answers_ended_term");
+        (marked_term == term && is_open).then_some(batch)
+    }
+
+    pub fn end_term(&self, namespace: NamespaceId, term: u64) {
+        self.get_state(namespace).ended_term.fetch_max(term, SeqCst);
+    }
+
+    pub fn has_term_ended(&self, namespace: NamespaceId, term: u64) -> bool {
+        term <= self.get_state(namespace).ended_term.load(SeqCst)
     }
 
     pub fn get_clock_ms(&self, namespace: NamespaceId) -> u64 {

@@ -44,7 +44,7 @@ pub(crate) struct Message {
     pub sequence: u64,
     #[prost(
         oneof = "Body",
-        tags = "4, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 55, 56, 70, 71, 72, 73, 74, 80, 81"
+        tags = "4, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 40, 41, 55, 56, 70, 71, 72, 73, 74, 80, 81"
     )]
     pub body: Option<Body>,
 }
@@ -91,6 +91,12 @@ pub(crate) enum Body {
     CheckUpload(()),
     #[prost(message, tag = "20")]
     Votes(Votes),
+    /// From a replica. Its entries name terms.
+    #[prost(message, tag = "40")]
+    ReadMarks(Confirm),
+    /// The reply to `ReadMarks`: for each entry a mark, or an empty entry.
+    #[prost(message, tag = "41")]
+    Marks(Confirm),
     #[prost(message, tag = "55")]
     Client(ClientRequest),
     #[prost(message, tag = "56")]
@@ -174,6 +180,11 @@ pub(crate) struct ConfirmEntry {
     /// The owner's latest published manifest, for the rollback guard.
     #[prost(uint64, tag = "4")]
     pub sequence: u64,
+    /// With `batch` and `clock_ms`, a mark (Q2). 0 if there is none.
+    #[prost(uint64, tag = "5")]
+    pub term: u64,
+    #[prost(uint64, tag = "6")]
+    pub batch: u64,
 }
 
 /// The reply to a [`Confirm`].
@@ -243,6 +254,9 @@ pub(crate) struct Revoke {
     pub namespace: u32,
     #[prost(uint64, tag = "2")]
     pub epoch: u64,
+    /// The recipient also ends this term and all earlier ones (Q7).
+    #[prost(uint64, tag = "3")]
+    pub ended_term: u64,
 }
 
 /// What one process knows about one namespace. Tag 4 is reserved.

@@ -40,7 +40,7 @@ fn append_tag(mut content: Vec<u8>) -> Vec<u8> {
 
 fn generate_body() -> impl Strategy<Value = Body> {
     let entry = any::<(u32, u64, u64, u64)>().prop_map(|(namespace, epoch, clock_ms, sequence)| {
-        ConfirmEntry { namespace, epoch, clock_ms, sequence }
+        ConfirmEntry { term: 0, batch: 0, namespace, epoch, clock_ms, sequence }
     });
     prop_oneof![
         (prop::collection::vec(entry, 0..8), any::<bool>()).prop_map(
@@ -54,8 +54,11 @@ fn generate_body() -> impl Strategy<Value = Body> {
         Just(Body::Ping(())),
         any::<bool>().prop_map(Body::Outcome),
         any::<u32>().prop_map(Body::Handover),
-        any::<(u32, u64)>()
-            .prop_map(|(namespace, epoch)| Body::Revoke(Revoke { namespace, epoch })),
+        any::<(u32, u64)>().prop_map(|(namespace, epoch)| Body::Revoke(Revoke {
+            ended_term: 0,
+            namespace,
+            epoch
+        })),
         (0..1000usize).prop_map(|index| Body::Update(Update {
             is_relayed: index % 2 == 0,
             members: vec![Member::for_test(index, "a").to_record()],
@@ -119,6 +122,8 @@ fn version_without_a_key_is_refused() {
 fn largest_messages_fit_one_datagram() {
     let maximum = u64::MAX;
     let entry = ConfirmEntry {
+        term: 0,
+        batch: 0,
         namespace: u16::MAX.into(),
         epoch: maximum,
         clock_ms: maximum,

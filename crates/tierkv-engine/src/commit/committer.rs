@@ -6,7 +6,7 @@ use futures::FutureExt;
 use futures::future::{join_all, try_join};
 use tierkv_format::manifest::ErasureProgress;
 use tierkv_format::{
-    Attachment, Barrier, IngestInfo, LogEntry, Manifest, NamedProcess, SegmentId, StreamId,
+    Attachment, Barrier, IngestInfo, LogEntry, Manifest, NamedProcess, SegmentId, StreamId, Term,
 };
 use tierkv_runtime::TaskClass;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
@@ -43,6 +43,8 @@ pub(crate) enum Change {
     /// The swap sets its batch, and the fields that follow from that.
     AddBarrier(Barrier),
     Witnesses(Vec<NamedProcess>),
+    /// Opens a term with this replica.
+    Term(NamedProcess),
     ErasureProgress(ErasureProgress),
     /// The new `erased_before_ms`, and the streams that hold no log any more.
     ErasedBefore(u64, Vec<StreamId>),
@@ -146,6 +148,8 @@ impl Committer {
             clock_ms: namespace.get_time_ms(),
             // It was revoked before this epoch began to serve, and `clock_ms` covers its time.
             predecessor: None,
+            // An inherited term ended before this epoch began to serve.
+            term: None,
             ..Manifest::clone(&namespace.get_published())
         };
         let request_floor_ms =
@@ -187,6 +191,21 @@ impl Committer {
         if let Some(stream) = opened_stream {
             open_attachment(&mut proposal, stream, self.head.manifest.sequence + 1);
         }
+        let opened_term = proposal.term.take().filter(|_| !proposal.is_released);
+        needs_both_objects |= opened_term.is_some();
+        // A mark names only batches, so it cannot show a replica that it lacks a FLUSHALL or an ingest.
+        if (clearing_batch.is_some() && !is_bug_planted("clear_keeps_term"))
+            || (namespace.index.are_fills_suspended() && !is_bug_planted("ingest_keeps_term"))
+            || proposal.is_released
+            || opened_term.is_some()
+        {
+            namespace.end_term().await;
+        }
+        proposal.term =
+            opened_term.clone().or_else(|| namespace.get_term().map(Arc::unwrap_or_clone));
+
+        let (last_batch, clock_ms) =
+            (logs.last().map_or(0, |log| log.batch.number), proposal.clock_ms);
         namespace.ledger.update_proposal(&mut proposal);
         if is_bug_planted("gc_unpublished") {
             namespace.delete_tables_early(&update.removed_tables).await;
@@ -202,6 +221,9 @@ impl Committer {
             None => self.swap(proposal).await?,
         }
         logs.iter().for_each(|log| log.uploads.set_named_count(1));
+        if !needs_both_objects {
+            namespace.advance_mark(last_batch, clock_ms);
+        }
         if needs_confirmation
             && !namespace.engine.confirm_by_witnesses(std::slice::from_ref(&namespace)).await
         {
@@ -214,6 +236,12 @@ impl Committer {
             return Err(EngineError::Fenced);
         } else if needs_both_objects {
             self.swap(Manifest::clone(&Published::new(&self.head, 0).manifest)).await?;
+        }
+
+        namespace.advance_mark(last_batch, clock_ms);
+        namespace.engine.confirm_marks(std::slice::from_ref(&namespace)).await;
+        if namespace.is_fenced() {
+            return Err(EngineError::Fenced);
         }
 
         let publication = namespace.lock_publication();
@@ -231,6 +259,7 @@ impl Committer {
             &update.removed_logs,
         );
         namespace.set_published(Published::new(&self.head, barrier_count));
+        opened_term.into_iter().for_each(|term| namespace.start_term(term));
         namespace.feed_state();
         drop(publication);
         namespace.record_flushed_batch(&self.head);
@@ -328,6 +357,10 @@ fn apply_change(
         }
         Change::AddBarrier(barrier) => *tree = add_barrier(tree, proposal, barrier)?,
         Change::Witnesses(witnesses) => proposal.set_witnesses(witnesses.clone()),
+        Change::Term(replica) => {
+            let (replica, witnesses) = (replica.clone(), proposal.witness_processes.clone());
+            proposal.term = Some(Term { number: proposal.sequence + 1, replica, witnesses });
+        }
         Change::ErasureProgress(progress) => proposal.erasure_progress = Some(*progress),
         Change::ErasedBefore(time_ms, empty_streams) => {
             proposal.erased_before_ms = proposal.erased_before_ms.max(*time_ms);

@@ -7,6 +7,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::join_all;
+use tierkv_format::{NamespaceId, Term};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::time::sleep;
 
@@ -20,8 +21,11 @@ const ROUND_RETRY_DELAY: Duration = Duration::from_millis(500);
 #[async_trait::async_trait]
 pub trait CommitWitnesses: Send + Sync {
     /// Returns whether a round that starts now confirms the epoch of each of `namespaces`. It fences
-    /// those that are superseded, and has a short timeout.
+    /// those that are superseded, and has a short timeout. It carries their marks.
     async fn confirm_epochs(&self, namespaces: &[Arc<Namespace>]) -> bool;
+
+    /// Returns whether `term` has ended (Q7), with a short timeout.
+    async fn end_term(&self, namespace: NamespaceId, term: &Term) -> bool;
 }
 
 impl Engine {
@@ -41,7 +45,12 @@ impl Engine {
         let Some(witnesses) = witnesses.filter(|_| !is_disabled) else { return true };
         let Some(witnesses) = witnesses.upgrade() else { return false };
         let unfenced = namespaces.iter().filter(|namespace| !namespace.is_fenced());
-        witnesses.confirm_epochs(&Vec::from_iter(unfenced.cloned())).await
+        let marks = Vec::from_iter(namespaces.iter().map(|namespace| namespace.get_mark()));
+        let is_confirmed = witnesses.confirm_epochs(&Vec::from_iter(unfenced.cloned())).await;
+        if is_confirmed {
+            namespaces.iter().zip(marks).for_each(|(each, mark)| each.record_held_mark(mark));
+        }
+        is_confirmed
     }
 
     /// Returns once each of `namespaces`, whose batches a stream has just committed, is confirmed or fenced.

@@ -14,9 +14,12 @@ mod sequencer;
 #[cfg(test)]
 mod sequencer_tests;
 mod state;
+mod term;
 
 pub(crate) use committer::{Change, ChangeRequest};
 pub use confirmation::CommitWitnesses;
 pub(crate) use driver::{Driver, Log, LogSource, SwapInput};
 pub(crate) use sequencer::{Demand, Sequencer};
 pub(crate) use state::CommitState;
+pub use term::Mark;
+pub(crate) use term::TermState;

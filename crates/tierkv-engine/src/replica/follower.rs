@@ -13,7 +13,7 @@ use tierkv_tree::{LogContent, Tree};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
-use super::handle::{Command, Replica, ReplicaState, TreeVersion};
+use super::handle::{Command, Replica, TreeVersion};
 use super::message::{Accept, FedManifest, FedState, FeedBody};
 use super::promotion::PromotedRows;
 use super::queue::SubscriptionSender;
@@ -37,8 +37,7 @@ pub(super) struct Follower {
     /// `None` until a tree holds `last_omitted_batch`.
     rows: Option<Arc<RowState>>,
     visible_batch: u64,
-    /// The owner's published clock.
-    clock_ms: u64,
+
     latest_tree: Option<TreeVersion>,
     /// The version that `rows` uses.
     adopted_sequence: u64,
@@ -66,7 +65,7 @@ impl Follower {
             last_omitted_batch: accept.last_omitted_batch,
             rows: None,
             visible_batch: 0,
-            clock_ms: 0,
+
             latest_tree: None,
             adopted_sequence: 0,
             adoption_deadline: None,
@@ -98,11 +97,21 @@ impl Follower {
                     self.handle_message(body, reservation).await?
                 }
                 Some(Command::AdoptTree(version)) => self.adopt_tree(version).await,
+                Some(Command::Publish(term, batch, sender)) => {
+                    if self.replica.get_term().is_some_and(|current| current.number == term) {
+                        record_probe("engine.replica_published_by_marks");
+                        let received_batch =
+                            self.replica.logs.lock().find_last_consecutive(self.visible_batch);
+                        self.publish_batches(batch.min(received_batch)).await?;
+                    }
+                    let _ = sender.send(());
+                }
                 Some(Command::Purge(sender)) => {
                     self.latest_tree.iter().for_each(|latest| latest.tree.clear_reported_heats());
                     self.adopt_latest_tree().await;
                     if let Some(rows) = &self.rows {
-                        rows.remove_dead_rows(self.clock_ms).await;
+                        let clock_ms = self.replica.state.borrow().clock_ms;
+                        rows.remove_dead_rows(clock_ms).await;
                     }
                     let _ = sender.send(());
                 }
@@ -140,10 +149,15 @@ impl Follower {
 
     async fn apply_state(&mut self, mut state: FedState) -> Result<(), ResetReason> {
         let has_manifest = state.manifest.is_some();
-        if let Some(manifest) = state.manifest.take() {
+        let mut term = self.replica.state.borrow().term.clone();
+        if let Some(mut manifest) = state.manifest.take() {
+            if term.as_deref() != manifest.term.as_ref() {
+                term = manifest.term.take().map(Arc::new);
+                self.replica.state.send_modify(|announced| announced.term = None);
+            }
             self.apply_manifest(*manifest).await?;
         }
-        self.clock_ms = self.clock_ms.max(state.clock_ms);
+
         self.publish_batches(state.visible_batch).await?;
         let latest = self.latest_tree.clone().ok_or("the owner sent no manifest")?;
         if has_manifest {
@@ -162,13 +176,17 @@ impl Follower {
             }
             self.compare_samples(&rows, &state)?;
         }
+        self.replica.state.send_modify(|announced| {
+            announced.clock_ms = announced.clock_ms.max(state.clock_ms);
+            (announced.closed_ms, announced.term) = (state.closed_ms, term);
+        });
         self.announce_state();
         Ok(())
     }
 
     /// Applies at once what changes answers. A flush or a merge changes none, so its tree can wait.
     async fn apply_manifest(&mut self, manifest: FedManifest) -> Result<(), ResetReason> {
-        let FedManifest { sequence, flushed_batch, tree, has_replaced_rows } = manifest;
+        let FedManifest { sequence, flushed_batch, tree, has_replaced_rows, .. } = manifest;
         if has_replaced_rows && !is_bug_planted("ingest_keeps_unadopted_rows") {
             // The rows that the owner has flushed can be replaced too, so they must be clean.
             self.adopt_latest_tree().await;
@@ -223,6 +241,8 @@ impl Follower {
         let Some(rows) = &self.rows else { return Ok(()) };
         for number in self.visible_batch + 1..=last_batch {
             let batch = self.replica.logs.lock().get_batch(number).ok_or("a batch is missing")?;
+            let clock_ms = batch.entry.clock_ms;
+            self.replica.state.send_modify(|state| state.clock_ms = state.clock_ms.max(clock_ms));
             let mut log = batch.decode_content().ok_or("a batch is damaged")?;
             for record in log.records.iter().filter(|record| is_request(record.get_position())) {
                 if let Some((_, Some(_))) = parse_erase_key(record.get_key()) {
@@ -264,12 +284,11 @@ impl Follower {
         if next_tree.is_some() {
             self.adoption_deadline.get_or_insert_with(|| Instant::now() + MAX_ADOPTION_DELAY);
         }
-        self.replica.state.send_replace(ReplicaState {
-            rows: self.rows.clone(),
-            next_tree,
-            adopted_sequence: self.adopted_sequence,
-            sequence: self.latest_tree.as_ref().map_or(0, |latest| latest.sequence),
-            visible_batch: self.visible_batch,
+        self.replica.state.send_modify(|state| {
+            (state.rows, state.next_tree) = (self.rows.clone(), next_tree);
+            state.sequence = self.latest_tree.as_ref().map_or(0, |latest| latest.sequence);
+            state.visible_batch = self.visible_batch;
+            state.adopted_sequence = self.adopted_sequence;
         });
     }
 

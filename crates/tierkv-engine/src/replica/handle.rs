@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tierkv_format::{LogEntry, Manifest, NamespaceId};
+use tierkv_format::{LogEntry, Manifest, NamespaceId, Term};
 use tierkv_runtime::Reservation;
 use tierkv_tree::Tree;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -26,6 +26,8 @@ pub struct TreeVersion {
 pub(super) enum Command {
     Message(FeedBody, Reservation),
     AdoptTree(TreeVersion),
+    /// In this term, make the received batches through this one visible.
+    Publish(u64, u64, oneshot::Sender<()>),
     /// Adopt the latest tree, and free the dead rows.
     Purge(oneshot::Sender<()>),
     /// Give up the rows, if they are a prefix of the manifest with these logs.
@@ -45,6 +47,11 @@ pub(super) struct ReplicaState {
     /// The number of the owner's latest manifest.
     pub sequence: u64,
     pub visible_batch: u64,
+    /// It covers every batch in `rows`.
+    pub clock_ms: u64,
+    /// `rows` has every request that was evaluated before this time.
+    pub closed_ms: u64,
+    pub term: Option<Arc<Term>>,
 }
 
 /// A copy of one epoch of a namespace that another node owns.

@@ -1,8 +1,8 @@
 //! The messages of a feed. See `crates/tierkv-cluster/formats/feed.md`.
 
 use bytes::Bytes;
-use tierkv_format::TreeManifest;
 use tierkv_format::stream::{DirectoryEntry, StreamLogInfo};
+use tierkv_format::{Term, TreeManifest};
 
 use crate::standby::{HeatReport, ReadReport};
 
@@ -79,6 +79,9 @@ pub(crate) struct FedState {
     pub manifest: Option<Box<FedManifest>>,
     #[prost(message, repeated, tag = "4")]
     pub samples: Vec<Sample>,
+    /// A published time such that every request evaluated before it is visible (Q6).
+    #[prost(uint64, tag = "5")]
+    pub closed_ms: u64,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -93,6 +96,8 @@ pub(crate) struct FedManifest {
     /// `tree` may differ from the previous one in rows that no batch wrote, as after an ingest.
     #[prost(bool, tag = "4")]
     pub has_replaced_rows: bool,
+    #[prost(message, optional, tag = "5")]
+    pub term: Option<Term>,
 }
 
 /// The owner's answer for one key, as of a [`FedState`].

@@ -44,6 +44,11 @@ impl ReceivedLogs {
         Some(self.0.get(&number)?.0.clone())
     }
 
+    /// Returns the last of the batches that follow `number` without a gap, or `number`.
+    pub(super) fn find_last_consecutive(&self, number: u64) -> u64 {
+        (number + 1..).take_while(|next| self.0.contains_key(next)).last().unwrap_or(number)
+    }
+
     pub(super) fn release_segment(&mut self, number: u64) {
         if let Some((batch, reservation)) = self.0.get_mut(&number) {
             reservation.shrink(std::mem::take(&mut batch.segment).len());

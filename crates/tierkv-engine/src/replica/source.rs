@@ -36,6 +36,7 @@ impl Subscriber {
         let has_new_tree = former.is_none_or(|former| former.tree != manifest.tree);
         Some(Box::new(FedManifest {
             sequence: manifest.sequence,
+            term: manifest.term.clone(),
             flushed_batch: manifest.get_flushed_batch(),
             tree: has_new_tree.then(|| manifest.tree.clone()),
             has_replaced_rows: has_new_tree && has_replaced_rows,
@@ -138,6 +139,7 @@ impl Namespace {
         }
         let (manifest, clock_ms) = (self.get_published(), self.get_published_clock_ms());
         let visible_batch = self.progress.get_visible_batch();
+        let closed_ms = clock_ms.min(self.writer.get_oldest_evaluation_ms().unwrap_or(u64::MAX));
         let samples = self.feed.sampler.lock().take_due_samples(self, &manifest, clock_ms);
         // Fencing discards the rows, and the batches that this publication should have made visible.
         if self.get_tree().is_err() {
@@ -150,6 +152,7 @@ impl Namespace {
             manifest.iter().for_each(|_| self.feed.reporter.manifest_sent.notify_one());
             FeedBody::State(FedState {
                 visible_batch,
+                closed_ms,
                 clock_ms,
                 manifest,
                 samples: samples.clone(),

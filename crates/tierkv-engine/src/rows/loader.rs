@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, WeakShared};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use smallvec::SmallVec;
 use tierkv_cache::{AccessKind, FillVersion, RowRead};
 use tierkv_format::{Key, OwnedKey, Record};
 use tierkv_runtime::instrument::record_probe;
@@ -14,11 +15,14 @@ use tierkv_runtime::{MemoryPool, Reservation};
 use tierkv_tree::Tree;
 use tokio::time::Instant;
 
-use super::{RowState, Runs};
+use super::{RowState, Runs, Source};
 use crate::error::{ReadError, TreeError};
 
 /// The limit on the number of pending reads bounds the memory of shorter rows, unless a read has many keys.
 const MIN_RESERVED_BYTES: usize = 4 << 10;
+
+/// The number of rows that one command loads at a time.
+const MAX_CONCURRENT_LOAD_COUNT: usize = 1024;
 
 fn is_short(record: &Record) -> bool {
     record.as_bytes().len() < MIN_RESERVED_BYTES
@@ -90,8 +94,34 @@ impl Loader {
 }
 
 impl RowState {
+    /// Returns the record of each of `sources`, those of a [`View`](super::View) with `runs`.
+    pub async fn load_sources(
+        self: &Arc<Self>,
+        sources: SmallVec<[Source; 1]>,
+        runs: &Runs,
+        deadline: Instant,
+    ) -> Result<SmallVec<[Record; 1]>, ReadError> {
+        let load = |source| async move {
+            match source {
+                Source::Ram(record) => Ok(record),
+                Source::Tree(key) => self.load_row(runs, key, deadline, AccessKind::Read).await,
+            }
+        };
+        let sources = match sources.into_inner() {
+            Ok([source]) => return Ok(SmallVec::from_buf([load(source).await?])),
+            Err(sources) => sources,
+        };
+        let has_many_keys = sources.len() > MAX_CONCURRENT_LOAD_COUNT;
+        let loads = stream::iter(sources).map(|source| {
+            let is_reserved = has_many_keys && matches!(source, Source::Tree(_));
+            load(source)
+                .map(move |row| if is_reserved { self.reserve_short_row(row?) } else { row })
+        });
+        loads.buffered(MAX_CONCURRENT_LOAD_COUNT).try_collect().await
+    }
+
     /// Charges a result of [`Self::load_row`] to the read pool even if it is short.
-    pub fn reserve_short_row(&self, record: Record) -> Result<Record, ReadError> {
+    fn reserve_short_row(&self, record: Record) -> Result<Record, ReadError> {
         if is_short(&record) { self.loader.reserve_record(record) } else { Ok(record) }
     }
 

@@ -102,14 +102,28 @@ async fn run_commits(
     while let Some(SwapInput { mut logs, is_embedded }) = driver.wait_for_swap().await {
         let proposal = driver.source.create_proposal(&logs);
         let batches = logs.iter().flat_map(|log| &log.batches);
+        let marks = Vec::from_iter(
+            batches
+                .clone()
+                .map(|each| (each.membership.namespace.clone(), each.batch.number, each.clock_ms)),
+        );
+        let advance_marks = || {
+            marks.iter().for_each(|(each, batch, clock_ms)| each.advance_mark(*batch, *clock_ms))
+        };
         let mut namespaces =
             Vec::from_iter(batches.map(|batch| batch.membership.namespace.clone()));
         namespaces.sort_by_key(|namespace| namespace.id);
         namespaces.dedup_by_key(|namespace| namespace.id);
         let embedded_log = logs.first_mut().filter(|_| is_embedded);
         let swap = async {
+            if is_bug_planted("mark_before_commit") {
+                advance_marks();
+                engine.confirm_marks(&namespaces).await;
+            }
             let new_head = swap_stream(engine, head, proposal, embedded_log).await?;
+            advance_marks();
             engine.confirm_stream_commit(&namespaces).await;
+            engine.confirm_marks(&namespaces).await;
             namespaces.iter().for_each(|namespace| namespace.fence_if_time_was_outdated());
             Ok::<_, EngineError>(new_head)
         };

@@ -32,4 +32,5 @@ mod stage;
 mod streams;
 mod swaps;
 mod takeovers;
+mod terms;
 mod unreadable_tables;

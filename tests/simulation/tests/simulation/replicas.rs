@@ -12,7 +12,9 @@ use crate::stage::expect_success;
 const MAX_SEED_COUNT: u64 = 1000;
 const REQUIRED_PROBES: &str = "
     engine.replica_sample_compared engine.replica_promoted engine.replica_purged engine.replica_cleared
-    engine.replica_rows_replaced engine.replica_reset engine.feed_overflow";
+    engine.replica_rows_replaced engine.replica_reset engine.feed_overflow
+    simulation.replica_read simulation.replica_read_without_owner engine.replica_published_by_marks
+    engine.read_waits_for_exposed_write engine.replica_expiry_refused engine.mark_unconfirmed";
 
 #[test]
 fn seeds_pass_with_replicas_and_reach_their_rare_paths() {
@@ -65,5 +67,9 @@ define_tests! {
     replica_ignores_ingest: Replica, [];
     ingest_keeps_unadopted_rows: Replica, [];
     replica_skips_deletes: Replica, [];
-    promotion_misses_ingest: History, [Partition, Isolate, Crash];
+    clear_keeps_term: History, [LossyNetwork];
+    mark_before_commit: History, [Crash, StoreOutage];
+    mark_decreases: History, [LossyNetwork];
+    owner_reads_during_round: History, [LossyNetwork];
+    visible_on_receipt: History, [];
 }

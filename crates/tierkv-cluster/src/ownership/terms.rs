@@ -1,0 +1,61 @@
+//! Decides when an owned namespace has a term, in which its replica may answer reads.
+
+use std::sync::Arc;
+
+use tierkv_format::{Feature, NamedProcess};
+
+use super::owned::OwnedNamespace;
+use super::state::Ownership;
+use crate::hash::hash_node_id;
+use crate::membership::Member;
+use crate::placement::get_read_quorum;
+
+/// Returns the replica that the term of `owned` should have, or why it should have no term.
+fn choose_replica(
+    ownership: &Ownership,
+    owned: &OwnedNamespace,
+) -> Result<NamedProcess, &'static str> {
+    if !owned.namespace.has_feature(Feature::ReplicaReads) {
+        return Err("replica reads are not enabled");
+    }
+    let find_member = |named: &NamedProcess| {
+        let member = ownership.membership.get_member(hash_node_id(&named.node_id))?;
+        (member.process_id == named.process_id && member.is_live()).then_some(member)
+    };
+    let replica = owned.namespace.list_replicas().iter().find_map(find_member);
+    let replica = replica.ok_or("no standby has a replica")?;
+    // Without the replica and a quorum of the witnesses, nobody could end the term or commit in it.
+    let witnesses = &owned.get_plan().witnesses;
+    let has_quorum = |survives: &dyn Fn(&&Arc<Member>) -> bool| {
+        witnesses.iter().filter(survives).count() >= get_read_quorum(witnesses.len()).max(1)
+    };
+    let has_several_zones = ownership.node.config.zone != replica.zone
+        || witnesses.iter().any(|witness| witness.zone != replica.zone);
+    if !has_quorum(&|witness| witness.key != replica.key) {
+        Err("the loss of one node would stop writes")
+    } else if has_several_zones && !has_quorum(&|witness| witness.zone != replica.zone) {
+        Err("the loss of one zone would stop writes")
+    } else {
+        Ok(replica.to_named_process())
+    }
+}
+
+/// Opens or ends the term of `owned`. No change of its witnesses may run meanwhile.
+pub(super) async fn update_term(ownership: &Ownership, owned: &OwnedNamespace) {
+    let (namespace, replica) = (&owned.namespace, choose_replica(ownership, owned));
+    match (namespace.get_term(), replica) {
+        (Some(term), Ok(replica)) if term.replica == replica && !namespace.is_term_ending() => {}
+        (Some(_), _) => drop(namespace.try_end_term().await),
+        // It fails only if the namespace is fenced.
+        (None, Ok(replica)) if !owned.is_moving() => drop(namespace.open_term(replica).await),
+        (None, _) => {}
+    }
+}
+
+impl Ownership {
+    /// Returns why no replica could answer the reads of `owned` if this node failed.
+    pub fn explain_missing_term(&self, owned: &OwnedNamespace) -> Option<&'static str> {
+        let is_open = owned.namespace.get_term().is_some() && !owned.namespace.is_term_ending();
+        choose_replica(self, owned).err().or((!is_open).then_some("the term is not published yet"))
+    }
+}
