@@ -20,7 +20,8 @@ use crate::controller::Controller;
 use crate::error::ClusterError;
 use crate::feed::{follow_owners, serve_feeds};
 use crate::health::{
-    challenge_peers_while_isolated, check_clock, watch_clock, watch_links, watch_store_access,
+    challenge_peers_while_isolated, check_clock, probe_closed_feeds, watch_clock, watch_links,
+    watch_store_access,
 };
 use crate::local_node::LocalNode;
 use crate::lost_watches::LostWatches;
@@ -193,7 +194,9 @@ impl Cluster {
         running.spawn_task(purge_periodically(ownership.clone(), unpurged));
         running.spawn_task(serve_feeds(ownership.clone(), feed_receiver));
         if let Some(interval) = node.config.standby_interval.clone() {
-            running.spawn_task(follow_owners(ownership.clone()));
+            let (closed_feeds, owners) = mpsc::channel(FEED_BACKLOG_COUNT);
+            running.spawn_task(follow_owners(ownership.clone(), closed_feeds));
+            running.spawn_task(probe_closed_feeds(health.clone(), owners));
             running.spawn_task(warm_standbys(ownership.clone(), interval));
         }
         Ok(Self(Arc::new(running)))

@@ -9,13 +9,14 @@ use std::time::Duration;
 use tierkv_engine::FeedSubscriber;
 use tierkv_format::{Feature, NamespaceId};
 use tierkv_runtime::{Task, TaskClass};
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::connection::{connect_to_owner, exchange_messages};
 use crate::membership::Member;
 use crate::ownership::Ownership;
 use crate::placement::Layout;
+use crate::transport::PeerStream;
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
 /// Each subscription costs a flush, so roles count only once the layout is this old.
@@ -29,7 +30,11 @@ struct OwnerConnection {
     _task: Task<()>,
 }
 
-pub(crate) async fn follow_owners(ownership: Arc<Ownership>) {
+/// `closed_feeds` gets each owner that ends an established connection.
+pub(crate) async fn follow_owners(
+    ownership: Arc<Ownership>,
+    closed_feeds: mpsc::Sender<Arc<Member>>,
+) {
     let Ownership { node, membership, placement, .. } = &*ownership;
     // By the owner's process ID.
     let mut connections = BTreeMap::<u64, OwnerConnection>::new();
@@ -66,7 +71,7 @@ pub(crate) async fn follow_owners(ownership: Arc<Ownership>) {
         for (process_id, (owner, owned_namespaces)) in owners {
             let connection = connections.entry(process_id).or_insert_with(|| {
                 let (namespaces, receiver) = watch::channel(owned_namespaces.clone());
-                let follow = follow_owner(ownership.clone(), owner, receiver);
+                let follow = follow_owner(ownership.clone(), owner, receiver, closed_feeds.clone());
                 OwnerConnection { namespaces, _task: node.env.spawn(TaskClass::Control, follow) }
             });
             if *connection.namespaces.borrow() != owned_namespaces {
@@ -80,12 +85,22 @@ async fn follow_owner(
     ownership: Arc<Ownership>,
     owner: Arc<Member>,
     mut namespaces: watch::Receiver<Vec<NamespaceId>>,
+    closed_feeds: mpsc::Sender<Arc<Member>>,
 ) {
     let (min_delay, max_delay) = RECONNECT_DELAYS;
     let mut delay = min_delay;
     loop {
         let start_time = Instant::now();
-        let Err(error) = run_connection(&ownership, &owner, &mut namespaces).await;
+        let Err(error) = match connect_to_owner(&ownership, &owner).await {
+            Ok(stream) => {
+                run_connection(&ownership, stream, &mut namespaces).await.inspect_err(|error| {
+                    if error.kind() != io::ErrorKind::TimedOut {
+                        let _ = closed_feeds.try_send(owner.clone());
+                    }
+                })
+            }
+            Err(error) => Err(error),
+        };
         tracing::debug!(owner = owner.node_id, %error, "the feed connection closed");
         if start_time.elapsed() > max_delay {
             delay = min_delay;
@@ -97,10 +112,9 @@ async fn follow_owner(
 
 async fn run_connection(
     ownership: &Ownership,
-    owner: &Member,
+    stream: PeerStream,
     namespaces: &mut watch::Receiver<Vec<NamespaceId>>,
 ) -> io::Result<Infallible> {
-    let stream = connect_to_owner(ownership, owner).await?;
     let subscriber = FeedSubscriber::new(ownership.node.engine.clone());
     let update_subscriptions = async {
         loop {

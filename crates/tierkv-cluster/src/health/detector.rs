@@ -73,7 +73,7 @@ async fn monitor_peer(context: Arc<HealthContext>, key: NodeKey) {
     }
 }
 
-async fn is_unreachable_for_others(context: &HealthContext, suspect: &Member) -> bool {
+pub(super) async fn is_unreachable_for_others(context: &HealthContext, suspect: &Member) -> bool {
     record_probe("cluster.indirect_probe");
     let candidates =
         context.membership.list_peers(|peer| peer.is_live() && peer.key != suspect.key);

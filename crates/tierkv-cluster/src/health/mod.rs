@@ -2,6 +2,7 @@
 //! slowness. Each keeps its state in its own task, and reports to the membership part.
 
 mod clock_check;
+mod closed_feeds;
 mod context;
 mod detector;
 mod isolation;
@@ -10,6 +11,7 @@ mod slowness;
 mod store_access;
 
 pub(crate) use self::clock_check::{check_clock, create_pong, watch_clock};
+pub(crate) use self::closed_feeds::probe_closed_feeds;
 pub(crate) use self::context::HealthContext;
 pub(crate) use self::detector::{monitor_peers, probe_peer};
 pub(crate) use self::isolation::{challenge_peers_while_isolated, watch_isolation};

@@ -186,6 +186,8 @@ impl NamespaceManager {
             }
         }
         let _announcement = ownership.node.engine.announce_takeover(namespace);
+        let _prefetch =
+            (!is_owner_live).then(|| ownership.node.engine.prefetch_stream_head(namespace));
         // Asking the expected owner beside the head read takes its timeout off a failover.
         let (head, early_report) =
             tokio::join!(biased; self.read_head(), self.inspect(expected_owner));

@@ -182,6 +182,16 @@ async fn planned_move_on_a_slow_store_does_not_interrupt_reads() {
     assert!(unserved_poll_count <= 1, "{unserved_poll_count} polls found no owner");
 }
 
+#[tokio::test(start_paused = true)]
+async fn closed_feed_reveals_a_killed_owner_before_its_missed_heartbeats() {
+    let cluster = TestCluster::start(1, 5).await;
+    sleep(5 * SECOND).await;
+    cluster.kill_node(0);
+    // Three heartbeats take 300 ms.
+    sleep(SECOND / 4).await;
+    assert_eq!(cluster.sum_statistic(|statistics| statistics.failed_nodes), 4);
+}
+
 /// Each successor downloads `link_ratio` times as fast as the failed owner wrote.
 async fn check_failover_with_unflushed_writes(link_ratio: f64) {
     let cluster = TestCluster::create(1, 480).await;

@@ -8,6 +8,7 @@ use std::time::Duration;
 use tierkv_format::{LogEntry, Manifest, NamespaceId};
 use tierkv_runtime::TaskClass;
 use tierkv_runtime::instrument::record_probe;
+use tierkv_runtime::{Task, TaskClass};
 use tierkv_tree::LogContent;
 use tokio::time::sleep;
 
@@ -86,6 +87,18 @@ impl UnappliedLogs {
 }
 
 impl Engine {
+    /// Starts to read the head of the stream that the failed owner of `namespace` last used. Otherwise a
+    /// takeover learns of that stream only from the namespace's head.
+    pub fn prefetch_stream_head(&self, namespace: NamespaceId) -> Option<Task<()>> {
+        let stream = self.get_replica(namespace)?.logs.lock().get_last_stream()?;
+        let reader = self.get_log_reader();
+        Some(
+            self.env.spawn(TaskClass::Control, async move {
+                drop(reader.read_recent_head(stream).await)
+            }),
+        )
+    }
+
     /// Returns this node's started replica of the epoch in which the owner of `manifest` served.
     pub(crate) fn find_replica_of_owner(&self, manifest: &Manifest) -> Option<Arc<Replica>> {
         self.get_replica(manifest.namespace as NamespaceId).filter(|replica| {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tierkv_format::stream::{DirectoryEntry, StreamLogInfo};
-use tierkv_format::{LogEntry, StreamManifest, decode_segment};
+use tierkv_format::{LogEntry, StreamId, StreamManifest, decode_segment};
 use tierkv_runtime::Reservation;
 use tierkv_tree::LogContent;
 
@@ -57,6 +57,11 @@ impl ReceivedLogs {
 
     pub(super) fn remove_through(&mut self, last_batch: u64) {
         self.0 = self.0.split_off(&last_batch.saturating_add(1));
+    }
+
+    /// Returns the stream through which the last batch was to commit.
+    pub(super) fn get_last_stream(&self) -> Option<StreamId> {
+        self.0.values().next_back()?.0.decode_entry()?.segment.id.get_stream()
     }
 
     /// Returns the segment of `log`, if a received one has its checksum.
