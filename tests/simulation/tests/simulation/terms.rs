@@ -162,7 +162,7 @@ fn list_other_witnesses(world: &World, replica: usize) -> Vec<usize> {
 fn replica_with_a_slow_clock_does_not_undo_an_expiry() {
     async fn run(world: Arc<World>) {
         let (mut stage, replica) = start_term(&world).await;
-        *world.machines[replica].clock.offset_ms.lock() = -400;
+        *world.machines[stage.owner].clock.offset_ms.lock() = 400;
         sleep(10 * SECOND).await;
         let write = Operation::WriteExpiring { value: world.take_timestamp_us(), ttl_us: 900_000 };
         stage.client.write_key(0, write).await;
@@ -199,12 +199,17 @@ fn replica_refuses_once_it_has_ended_the_term() {
 fn replaced_witnesses_confirm_no_replica_read() {
     async fn run(world: Arc<World>) {
         let (mut stage, replica) = start_term(&world).await;
-        stage.partition(&[stage.owner], &[replica]);
         for witness in list_other_witnesses(&world, replica).into_iter().take(2) {
             let others = (0..world.machines.len()).filter(|index| *index != witness);
             stage.partition(&[witness], &Vec::from_iter(others));
-            sleep(SECOND * 3 / 2).await;
+            world
+                .wait_until("the witness change", || {
+                    !list_other_witnesses(&world, replica).contains(&witness)
+                })
+                .await;
         }
+        sleep(SECOND / 4).await;
+        stage.partition(&[stage.owner], &[replica]);
         stage.write_at(stage.owner).await;
         stage.world.get_process(stage.owner).pause();
         world.network.heal();
