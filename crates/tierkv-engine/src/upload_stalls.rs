@@ -11,6 +11,10 @@ use crate::engine::Engine;
 
 /// Without any answer to an upload for this long, the store is down, which is no stall.
 const OUTAGE_THRESHOLD: Duration = Duration::from_secs(2);
+/// For `TIMEOUT_WINDOW` after any request has timed out, the stall is at least this. So if all nodes lose
+/// requests, the one that loses three attempts of an upload is no outlier.
+const MIN_STALL_AFTER_TIMEOUT: Duration = Duration::from_secs(4);
+const TIMEOUT_WINDOW: Duration = Duration::from_secs(30);
 
 /// The uploads that the engine repeats until they succeed.
 #[derive(Default)]
@@ -47,6 +51,9 @@ pub struct UploadStallMeter {
     error_count: u64,
     /// When `error_count` last grew.
     error_time: Option<Instant>,
+    timeout_count: u64,
+    /// When `timeout_count` last grew.
+    timeout_time: Option<Instant>,
     /// The last result, and its time.
     last_stall: Option<(Duration, Instant)>,
 }
@@ -81,6 +88,13 @@ impl UploadStallMeter {
         let stall =
             former.map_or(stall, |(former, time)| stall.max(former.saturating_sub(now - time)));
         self.last_stall = Some((stall, now));
-        stall
+        let timeout_count = statistics.timeouts_total;
+        if std::mem::replace(&mut self.timeout_count, timeout_count) < timeout_count {
+            self.timeout_time = Some(now);
+        }
+        match self.timeout_time.is_some_and(|time| now - time < TIMEOUT_WINDOW) {
+            true => stall.max(MIN_STALL_AFTER_TIMEOUT),
+            false => stall,
+        }
     }
 }

@@ -100,9 +100,8 @@ impl ReplicaReader {
                 .ok_or(ReplicaRefusal::NoTerm)?
         };
         let own_time = engine.time_source.get_time();
-        let marked_ms =
-            if is_bug_planted("replica_ignores_marked_clock") { 0 } else { mark.clock_ms };
-        let now_ms = own_time.now_ms.max(clock_ms).max(marked_ms);
+
+        let now_ms = own_time.now_ms.max(clock_ms).max(mark.clock_ms);
         let time = TimeBounds { now_ms, latest_ms: own_time.latest_ms.max(now_ms) };
         let records = match (&view.runs, scope) {
             (None, _) => view.list_ram_records().cloned().collect(),

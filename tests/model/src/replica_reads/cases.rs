@@ -81,4 +81,3 @@ pub fn list_cases() -> Vec<Case> {
     }
     cases
 }
-

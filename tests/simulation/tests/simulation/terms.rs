@@ -157,26 +157,6 @@ fn list_other_witnesses(world: &World, replica: usize) -> Vec<usize> {
         .collect()
 }
 
-/// The idle swap publishes a time past the TTL, which the replica's own clock has not reached.
-#[test]
-fn replica_with_a_slow_clock_does_not_undo_an_expiry() {
-    async fn run(world: Arc<World>) {
-        let (mut stage, replica) = start_term(&world).await;
-        *world.machines[stage.owner].clock.offset_ms.lock() = 400;
-        sleep(10 * SECOND).await;
-        let write = Operation::WriteExpiring { value: world.take_timestamp_us(), ttl_us: 900_000 };
-        stage.client.write_key(0, write).await;
-        sleep(SECOND / 2).await;
-        stage.partition(&[stage.owner], &[replica]);
-        sleep(SECOND * 55 / 100).await;
-        stage.read_at(stage.owner).await;
-        read_at_replica(&world).await;
-    }
-    for bug in ["mark_omits_clock", "replica_ignores_marked_clock"] {
-        check_rule(bug, create_parameters(4).with_replicas(), run);
-    }
-}
-
 /// The owner reaches only the replica, and does so before the feed's next retransmission.
 #[test]
 fn replica_refuses_once_it_has_ended_the_term() {

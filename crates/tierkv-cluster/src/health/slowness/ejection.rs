@@ -21,6 +21,8 @@ const THRESHOLDS: SlownessMetrics = SlownessMetrics {
 };
 /// How much worse than its neighbors an outlier is.
 const OUTLIER_FACTOR: f32 = 3.0;
+/// The same for upload stalls. If the store loses many requests, one upload can take 3 times as long by chance.
+const UPLOAD_OUTLIER_FACTOR: f32 = 15.0;
 /// One of this many nodes may be ejected, and always one.
 const NODES_PER_EJECTION: usize = 10;
 const MIN_EJECTION: Duration = Duration::from_secs(15);
@@ -38,7 +40,8 @@ pub(super) enum Classification {
 
 impl Classification {
     pub fn from_window(window: &Window) -> Self {
-        let Some(neighbors) = window.get_neighbor_median() else { return Self::Undecided };
+        let Some(mut neighbors) = window.get_neighbor_median() else { return Self::Undecided };
+        neighbors.upload_stall_seconds *= UPLOAD_OUTLIER_FACTOR / OUTLIER_FACTOR;
         let exceeds_limit = |slowness_metrics: SlownessMetrics, scale: f32| {
             let limits = neighbors.to_array().into_iter().zip(THRESHOLDS.to_array());
             let limits = limits.map(|(median, threshold)| threshold.max(median * OUTLIER_FACTOR));
