@@ -27,6 +27,7 @@ define_statistics! {
         /// The latency of cache reads while the disk counts as slow, and otherwise 0.
         slow_disk_read_seconds: f32 => Gauge,
         /// For how long a flush or a log has failed to upload while the store answered other uploads.
+        /// At least 4 for 30 s after a store request has timed out.
         upload_stall_seconds: f32 => Gauge,
         /// Whether this node is slow because it got no client traffic while its neighbors did.
         is_unreachable_for_clients: bool => Gauge,

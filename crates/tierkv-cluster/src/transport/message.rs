@@ -243,6 +243,7 @@ pub struct SlownessMetrics {
     #[serde(skip)]
     pub idle_namespace_ratio: f32,
     /// For how long a flush or a log has failed to upload while the store answered other uploads.
+    /// At least 4 for 30 s after a store request has timed out.
     #[prost(float, tag = "6")]
     pub upload_stall_seconds: f32,
 }
