@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tierkv_format::{LogEntry, Manifest, NamespaceId};
-use tierkv_runtime::TaskClass;
 use tierkv_runtime::instrument::record_probe;
 use tierkv_runtime::{Task, TaskClass};
 use tierkv_tree::LogContent;
