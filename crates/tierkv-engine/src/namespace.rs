@@ -156,7 +156,7 @@ impl Namespace {
     }
 
     /// Requests a swap, at most once a second. A swap that is due anyway satisfies the request.
-    pub(crate) fn request_clock_publication(&self, now_ms: u64) {
+    pub fn request_clock_publication(&self, now_ms: u64) {
         if self.swap_requests.add_clock_barrier(now_ms).is_some() {
             self.commit_wakeup.notify_one();
         }

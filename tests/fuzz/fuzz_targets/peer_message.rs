@@ -55,7 +55,7 @@ fn create_seeds() -> impl Iterator<Item = Vec<u8>> {
         ..MemberRecord::default()
     };
     let members = vec![create_member("node"), create_member("peer")];
-    let owners = vec![OwnerRecord { namespace: 1, sequence: 9, owner: 1 }];
+    let owners = vec![OwnerRecord { namespace: 1, sequence: 9, owner: 1, replica: Some(2) }];
     let update = Update { members: members.clone(), owners, is_relayed: true };
     let entries = vec![ConfirmEntry { namespace: 1, epoch: 2, clock_ms: 1, sequence: 1 }];
     let bodies = [

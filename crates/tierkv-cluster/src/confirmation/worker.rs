@@ -22,7 +22,7 @@ use super::entry_rounds::{EntryRounds, RemoteWitnesses, WitnessList};
 use super::progress::{Confirmation, ConfirmationQueue, ConfirmationState};
 use super::responder::receive_peer_datagrams;
 use crate::error::ClusterError;
-use crate::ownership::{Destination, LocalState, Ownership};
+use crate::ownership::{Destination, LocalState, Ownership, ReplicaRoute};
 
 /// How long a node holds a request for a namespace without an owner before it redirects to the
 /// successor. Nodes can briefly disagree about the successor, and clients follow few redirects.
@@ -314,6 +314,12 @@ impl Worker {
             Route::Local(guard) if guard.is_read_only() => Route::Pending,
             route => route,
         }
+    }
+
+    /// Returns the replica of the latest known term of `namespace`, until a new owner has announced itself.
+    /// It takes a lock that all workers share.
+    pub fn get_replica_route(&self, namespace: NamespaceId) -> Option<ReplicaRoute> {
+        self.state.ownership.routes.read(namespace, |entry| entry.replica.clone())
     }
 
     /// Returns whether this node serves the reads of `namespace` while a planned move holds its writes.

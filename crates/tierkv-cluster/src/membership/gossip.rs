@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tierkv_format::NamespaceId;
+use tierkv_format::{Manifest, NamespaceId};
 use tierkv_runtime::TaskClass;
 use tierkv_runtime::instrument::record_probe;
 use tokio::sync::mpsc;
@@ -16,7 +16,7 @@ use super::local_health::LocalHealth;
 use super::member::Member;
 use super::relay::{RELAY_INTERVAL, is_relay_used};
 use super::state::Membership;
-use crate::hash::NodeKey;
+use crate::hash::{NodeKey, hash_node_id};
 use crate::transport::{Body, Origin, OwnerRecord, SyncRequest, Update};
 
 pub(crate) const GOSSIP_QUEUE_CAPACITY: usize = 4096;
@@ -242,17 +242,28 @@ impl Membership {
         }
     }
 
-    /// Records the owner that manifest number `sequence` names, if the view has another.
-    pub fn learn_owner(&self, namespace: NamespaceId, sequence: u64, owner: NodeKey) {
-        if self.view.lock().get_owner(namespace) != Some(owner) {
-            merge_owner(self, OwnerRecord { namespace: namespace.into(), sequence, owner });
+    /// Records the owner that `manifest` names, if the view has another.
+    pub fn learn_owner(&self, manifest: &Manifest) {
+        let Some(owner) = manifest.owner.as_ref().map(|owner| hash_node_id(&owner.node_id)) else {
+            return;
+        };
+        let (namespace, sequence) = (manifest.namespace, manifest.get_commit_sequence());
+        if self.view.lock().get_owner(namespace as NamespaceId) != Some(owner) {
+            let replica = manifest.get_open_term().map(|term| hash_node_id(&term.replica.node_id));
+            merge_owner(self, OwnerRecord { namespace, sequence, owner, replica });
         }
     }
 
     /// A move changes the routes, so every node learns of it at once. Without a former owner on
     /// another node, the routes already lead here.
-    pub fn announce_ownership(&self, namespace: NamespaceId, sequence: u64) {
-        let record = OwnerRecord { namespace: namespace.into(), sequence, owner: self.node.key };
+    pub fn announce_ownership(
+        &self,
+        namespace: NamespaceId,
+        sequence: u64,
+        replica: Option<NodeKey>,
+    ) {
+        let record =
+            OwnerRecord { namespace: namespace.into(), sequence, owner: self.node.key, replica };
         let is_move = self.get_owner(namespace).is_some_and(|owner| owner != self.node.key);
         merge_owner(self, record);
         if is_move || !is_relay_used(self) {

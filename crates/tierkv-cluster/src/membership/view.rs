@@ -75,6 +75,11 @@ impl View {
         self.owners[usize::from(namespace)].map(|record| record.owner)
     }
 
+    /// Returns the replica of the latest known term. That may have ended.
+    pub fn get_replica(&self, namespace: NamespaceId) -> Option<NodeKey> {
+        self.owners[usize::from(namespace)]?.replica
+    }
+
     /// Returns the commit sequence of a manifest that names the owner of `namespace`.
     pub fn get_owner_sequence(&self, namespace: NamespaceId) -> Option<u64> {
         self.owners[usize::from(namespace)].map(|record| record.sequence)
@@ -107,15 +112,16 @@ impl View {
 
     /// Returns whether `record` was valid, and newer than the known record.
     pub fn merge_owner(&mut self, record: OwnerRecord) -> bool {
-        let get_version = |record: OwnerRecord| [record.sequence, record.owner];
+        let get_version = |record: OwnerRecord| (record.sequence, record.owner, record.replica);
         let Some(known) = self.owners.get_mut(record.namespace as usize) else { return false };
         let old_version = known.map(get_version);
         if old_version >= Some(get_version(record)) {
             return false;
         }
         *known = Some(record);
-        for version in old_version.into_iter().chain([get_version(record)]) {
-            self.toggle_digest(record.namespace.into(), &version);
+        for (sequence, owner, replica) in old_version.into_iter().chain([get_version(record)]) {
+            // Without a replica, the digest is that of 0.2.0.
+            self.toggle_digest(record.namespace.into(), &[sequence, owner ^ replica.unwrap_or(0)]);
         }
         true
     }
@@ -209,9 +215,14 @@ mod tests {
             source.merge_member(Member::for_test(index, "zone"));
         }
         for namespace in 0..3000 {
-            source.merge_owner(OwnerRecord { namespace, sequence: 9, owner: u64::MAX });
+            source.merge_owner(OwnerRecord {
+                namespace,
+                sequence: 9,
+                owner: u64::MAX,
+                replica: Some(1),
+            });
         }
-        assert!(!source.merge_owner(OwnerRecord { namespace: 3000, sequence: 9, owner: 1 }));
+        assert!(!source.merge_owner(OwnerRecord { namespace: 3000, ..OwnerRecord::default() }));
         for _ in 0..4 {
             for update in source.collect_differences(&copy.get_digests(), 17, 32) {
                 assert!(update.encoded_len() <= MAX_BODY_BYTES);

@@ -277,14 +277,7 @@ impl NamespaceManager {
     async fn read_head(&self) -> Result<Head, HeadError> {
         let _permit = self.ownership.acquisitions.acquire().await;
         let head = self.ownership.read_checked_head(self.namespace).await?;
-        if let Some(owner) = &head.manifest.owner {
-            let key = hash_node_id(&owner.node_id);
-            self.ownership.membership.learn_owner(
-                self.namespace,
-                head.manifest.get_commit_sequence(),
-                key,
-            );
-        }
+        self.ownership.membership.learn_owner(&head.manifest);
         Ok(head)
     }
 
@@ -419,9 +412,11 @@ impl NamespaceManager {
             owned.namespace.fence();
             return Err(EngineError::Fenced.into());
         }
-        ownership
-            .membership
-            .announce_ownership(namespace, owned.namespace.get_published_sequence());
+        ownership.membership.announce_ownership(
+            namespace,
+            owned.namespace.get_published_sequence(),
+            None,
+        );
         ownership.node.counters.takeovers_total.inc();
         let total_ms = start_time.elapsed().as_millis();
         tracing::info!(namespace, epoch, claim_ms, total_ms, "serving a namespace");

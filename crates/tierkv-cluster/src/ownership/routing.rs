@@ -35,10 +35,20 @@ pub(crate) enum Destination {
     NoEligibleNode,
 }
 
+/// Where a namespace's reads go if its owner does not answer them in time.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ReplicaRoute {
+    Local,
+    /// The address that a redirect to that node would name.
+    Remote(Arc<str>),
+}
+
 #[derive(Default)]
 pub(crate) struct RouteEntry {
     pub local: LocalState,
     pub remote: Destination,
+    /// Workers do not cache it, so its changes keep the entry's version.
+    pub replica: Option<ReplicaRoute>,
     /// This node is claiming the namespace, and does not serve it yet.
     pub is_claiming: bool,
 }
@@ -110,6 +120,10 @@ impl RouteTable {
         self.changes.send_replace(());
         self.changed.notify_waiters();
         result
+    }
+
+    pub(super) fn set_replica(&self, namespace: NamespaceId, replica: Option<ReplicaRoute>) {
+        self.entries[usize::from(namespace)].lock().replica = replica;
     }
 
     pub(super) fn set_local(&self, namespace: NamespaceId, state: LocalState) {

@@ -10,7 +10,7 @@ use tierkv_runtime::TaskClass;
 
 use super::acquisition;
 use super::acquisition::is_responsible;
-use super::routing::Destination;
+use super::routing::{Destination, ReplicaRoute};
 use super::state::Ownership;
 use crate::hash::NodeKey;
 use crate::placement::Layout;
@@ -22,7 +22,18 @@ pub(crate) fn update_destinations(ownership: &Ownership, layout: &Layout) {
         if ownership.routes.read(namespace, |entry| entry.remote != destination) {
             ownership.routes.update(namespace, |entry| entry.remote = destination);
         }
+        ownership.routes.set_replica(namespace, find_replica(ownership, namespace));
     }
+}
+
+fn find_replica(ownership: &Ownership, namespace: NamespaceId) -> Option<ReplicaRoute> {
+    let view = ownership.membership.lock_view();
+    let member = view.get_member(view.get_replica(namespace)?)?;
+    if member.key == ownership.node.key {
+        return Some(ReplicaRoute::Local);
+    }
+    let is_routable = ownership.membership.can_route_to(member);
+    is_routable.then(|| ReplicaRoute::Remote(member.address.as_str().into()))
 }
 
 fn find_destination(ownership: &Ownership, layout: &Layout, namespace: NamespaceId) -> Destination {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tierkv_engine::Namespace;
 use tierkv_format::{Feature, NamedProcess};
 
 use super::owned::OwnedNamespace;
@@ -49,6 +50,25 @@ pub(super) async fn update_term(ownership: &Ownership, owned: &OwnedNamespace) {
         // It fails only if the namespace is fenced.
         (None, Ok(replica)) if !owned.is_moving() => drop(namespace.open_term(replica).await),
         (None, _) => {}
+    }
+    announce_replica(ownership, namespace);
+}
+
+/// Tells the other nodes where to send the reads that this node does not answer in time.
+fn announce_replica(ownership: &Ownership, namespace: &Namespace) {
+    let (id, sequence) = (namespace.get_id(), namespace.get_published_sequence());
+    let replica = namespace.get_term().map(|term| hash_node_id(&term.replica.node_id));
+    let (known_replica, known_sequence) = {
+        let view = ownership.membership.lock_view();
+        (view.get_replica(id), view.get_owner_sequence(id))
+    };
+    if known_replica == replica || !namespace.is_serving() {
+        return;
+    }
+    // Only a record of a later manifest replaces the known one.
+    match known_sequence < Some(sequence) {
+        true => ownership.membership.announce_ownership(id, sequence, replica),
+        false => namespace.request_clock_publication(namespace.get_time_ms()),
     }
 }
 

@@ -438,6 +438,9 @@ pub(crate) struct OwnerRecord {
     pub sequence: u64,
     #[prost(fixed64, tag = "3")]
     pub owner: u64,
+    /// The replica of that manifest's term.
+    #[prost(fixed64, optional, tag = "4")]
+    pub replica: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

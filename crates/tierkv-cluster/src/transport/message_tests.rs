@@ -62,7 +62,7 @@ fn generate_body() -> impl Strategy<Value = Body> {
         (0..1000usize).prop_map(|index| Body::Update(Update {
             is_relayed: index % 2 == 0,
             members: vec![Member::for_test(index, "a").to_record()],
-            owners: vec![OwnerRecord { namespace: 1, sequence: 2, owner: 3 }],
+            owners: vec![OwnerRecord { namespace: 1, sequence: 2, owner: 3, replica: None }],
         })),
     ]
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tierkv_format::{Key, Term};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use super::handle::{Command, Replica};
 use crate::clock::TimeBounds;
@@ -40,6 +40,7 @@ impl From<ReadError> for ReplicaRefusal {
 /// Where a replica may look for a row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReadScope {
+    /// RAM and the SSD.
     Caches,
     Store,
 }
@@ -103,11 +104,14 @@ impl ReplicaReader {
 
         let now_ms = own_time.now_ms.max(clock_ms).max(mark.clock_ms);
         let time = TimeBounds { now_ms, latest_ms: own_time.latest_ms.max(now_ms) };
+        let deadline = Instant::now() + engine.config.read_timeout.get();
         let records = match (&view.runs, scope) {
             (None, _) => view.list_ram_records().cloned().collect(),
-            (Some(_), ReadScope::Caches) => return Err(ReplicaRefusal::NotCached),
+            (Some(runs), ReadScope::Caches) => {
+                let load = rows.load_cached_sources(view.sources, runs);
+                timeout_at(deadline, load).await.ok().flatten().ok_or(ReplicaRefusal::NotCached)?
+            }
             (Some(runs), ReadScope::Store) => {
-                let deadline = Instant::now() + engine.config.read_timeout.get();
                 rows.load_sources(view.sources, runs, deadline).await?
             }
         };

@@ -120,6 +120,28 @@ impl RowState {
         loads.buffered(MAX_CONCURRENT_LOAD_COUNT).try_collect().await
     }
 
+    /// Like [`Self::load_sources`], but returns `None` unless the SSD proves each record. It caches nothing.
+    pub async fn load_cached_sources(
+        &self,
+        sources: SmallVec<[Source; 1]>,
+        runs: &Runs,
+    ) -> Option<SmallVec<[Record; 1]>> {
+        let has_many_keys = sources.len() > MAX_CONCURRENT_LOAD_COUNT;
+        let load = |source| async move {
+            let key = match source {
+                Source::Ram(record) => return Ok(record),
+                Source::Tree(key) => key,
+            };
+            let record = runs.tree.load_cached(key.view()).await.ok_or(())?;
+            record_probe("engine.replica_read_from_disk");
+            match record.unwrap_or_else(|| Record::new_tombstone(key.view())) {
+                record if is_short(&record) && !has_many_keys => Ok(record),
+                record => self.loader.reserve_record(record).map_err(drop),
+            }
+        };
+        stream::iter(sources).map(load).buffered(MAX_CONCURRENT_LOAD_COUNT).try_collect().await.ok()
+    }
+
     /// Charges a result of [`Self::load_row`] to the read pool even if it is short.
     fn reserve_short_row(&self, record: Record) -> Result<Record, ReadError> {
         if is_short(&record) { self.loader.reserve_record(record) } else { Ok(record) }

@@ -14,7 +14,8 @@ const REQUIRED_PROBES: &str = "
     engine.replica_sample_compared engine.replica_promoted engine.replica_purged engine.replica_cleared
     engine.replica_rows_replaced engine.replica_reset engine.feed_overflow
     simulation.replica_read simulation.replica_read_without_owner engine.replica_published_by_marks
-    engine.read_waits_for_exposed_write engine.replica_expiry_refused engine.mark_unconfirmed";
+    engine.read_waits_for_exposed_write engine.replica_expiry_refused engine.mark_unconfirmed
+    engine.replica_read_from_disk";
 
 #[test]
 fn seeds_pass_with_replicas_and_reach_their_rare_paths() {
