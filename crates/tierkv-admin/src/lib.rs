@@ -1,4 +1,4 @@
-//! Operator tools on the object store. Only `snapshot` and `restore` also need the [`Owners`].
+//! Operator tools on the object store. Only `snapshot`, `restore` and `drop` also need the [`Owners`].
 //!
 //! An outage is always an error of the tool, never a finding: only a confirmed checksum failure or
 //! a missing object counts as damage.
@@ -13,6 +13,7 @@ mod initial_run;
 mod inspect;
 mod manifests;
 mod owners;
+mod prefix_drop;
 mod repair;
 mod restore;
 mod snapshots;

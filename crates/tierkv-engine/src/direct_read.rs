@@ -63,7 +63,7 @@ impl Namespace {
         let snapshot = self.index.read(guard);
         let Lookup::Missing = snapshot.get_uncounted(key) else { return None };
         let runs = self.rows.get_runs(snapshot).ok()?.filter(|_| self.is_serving())?;
-        Some(match runs.tree.start_lookup(key.position, may_load)? {
+        Some(match runs.tree.start_lookup(key, may_load)? {
             StartedLookup::Absent => DirectRead::Absent,
             StartedLookup::Reading(read) => DirectRead::Loading(RowLoad {
                 read,

@@ -32,6 +32,7 @@ mod log_replay;
 mod maintenance;
 mod manifest;
 mod namespace;
+mod prefix_drops;
 mod publication;
 mod published;
 mod read;

@@ -82,9 +82,10 @@ impl StoredSnapshot {
         let (tree, latest) = (&manifest.tree, &head.manifest.tree);
         if tree.committed_job_ids != latest.committed_job_ids
             || tree.cleared_through_batch != latest.cleared_through_batch
+            || tree.get_drop_number() != latest.get_drop_number()
         {
             return Err(EngineError::Timeout(
-                "reading a snapshot between two ingests or FLUSHALLs",
+                "reading a snapshot between two ingests, drops or FLUSHALLs",
             ));
         }
         if let Some(range) =

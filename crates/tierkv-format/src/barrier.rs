@@ -29,6 +29,9 @@ pub struct Barrier {
     /// The runs through `batch` that ingests have committed since (K3).
     #[prost(fixed64, repeated, tag = "9")]
     pub excluded_run_ids: Vec<u64>,
+    /// The number of the last drop that it reflects.
+    #[prost(uint64, tag = "10")]
+    pub drop_number: u64,
 }
 
 impl Barrier {

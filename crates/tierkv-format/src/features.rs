@@ -31,6 +31,8 @@ pub enum Feature {
     Scripts = 10,
     /// Owners send their batches to standbys. Nothing stored changes.
     ReplicaFeed = 11,
+    /// The tree lists the prefixes that `tierkv drop` has deleted.
+    PrefixDrops = 12,
     /// The manifest can name a term, in which a replica answers reads.
     ReplicaReads = 16,
 }
@@ -51,7 +53,7 @@ impl Feature {
         Self::ReplicaFeed,
     ];
     /// The features that this release reads, but that only tests enable.
-    pub const UNSTABLE: &[Self] = &[Self::Snapshots, Self::ReplicaReads];
+    pub const UNSTABLE: &[Self] = &[Self::Snapshots, Self::PrefixDrops, Self::ReplicaReads];
 }
 
 /// The empty set is format version 1, and any other set is version 2.

@@ -44,6 +44,9 @@ pub struct IngestInfo {
     /// Every write before this time is below the barrier. Release 0.2.0 omits it.
     #[prost(uint64, tag = "23")]
     pub flush_start_ms: u64,
+    /// The drops before the barrier remove no row.
+    #[prost(bool, tag = "24")]
+    pub ignores_drops: bool,
 }
 
 impl IngestInfo {

@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use serde::Serialize;
 
 use crate::barrier::Barrier;
+use crate::dropped_prefix::DroppedPrefix;
 use crate::heat_summary::HeatInfo;
 use crate::id::{SegmentId, SegmentKind};
 use crate::ingest::IngestInfo;
@@ -34,11 +35,19 @@ pub struct TreeManifest {
     /// Oldest first.
     #[prost(message, repeated, tag = "6")]
     pub barriers: Vec<Barrier>,
+    /// Oldest first.
+    #[prost(message, repeated, tag = "7")]
+    pub dropped_prefixes: Vec<DroppedPrefix>,
     #[prost(message, optional, tag = "30")]
     pub unrecorded_expiry: Option<UnrecordedExpiry>,
 }
 
 impl TreeManifest {
+    /// Returns the number of the last drop, or 0.
+    pub fn get_drop_number(&self) -> u64 {
+        self.dropped_prefixes.last().map_or(0, |dropped| dropped.number)
+    }
+
     pub fn has_provisional_run(&self) -> bool {
         self.runs.iter().any(|run| !run.source_logs.is_empty())
     }

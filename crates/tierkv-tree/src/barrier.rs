@@ -35,7 +35,7 @@ impl Tree {
     /// Returns a tree for reading the snapshot of `barrier`, which is one of [`Self::get_barriers`].
     pub fn select_snapshot(&self, barrier: &Barrier) -> Arc<Self> {
         let runs = self.runs.iter().filter(|run| includes_run(barrier, run));
-        self.select_runs(runs, barrier.cleared_through_batch)
+        self.select_runs(runs, Some(barrier))
     }
 
     /// Returns a tree for reading the version at `last_batch` of each key that changed after
@@ -43,19 +43,25 @@ impl Tree {
     pub fn select_changes(&self, barrier: &Barrier, last_batch: u64) -> Arc<Self> {
         let oldest_index = self.runs.iter().rposition(|run| !includes_run(barrier, run));
         let runs = self.runs.iter().take(oldest_index.map_or(0, |index| index + 1));
-        self.select_runs(
-            runs.filter(|run| run.last_batch <= last_batch),
-            self.cleared_through_batch,
-        )
+        self.select_runs(runs.filter(|run| run.last_batch <= last_batch), None)
     }
 
+    /// Returns a tree of `runs`, with the FLUSHALL and the drops that precede `barrier`, or else all.
     pub(crate) fn select_runs<'a>(
         &self,
         runs: impl Iterator<Item = &'a Arc<Run>>,
-        cleared_through_batch: Option<u64>,
+        barrier: Option<&Barrier>,
     ) -> Arc<Self> {
-        let runs = runs.map(|run| run.to_info()).collect();
-        self.open_version(TreeManifest { runs, cleared_through_batch, ..TreeManifest::default() })
+        let mut dropped_prefixes = self.dropped_prefixes.to_vec();
+        dropped_prefixes
+            .retain(|each| barrier.is_none_or(|barrier| each.number <= barrier.drop_number));
+        self.open_version(TreeManifest {
+            runs: runs.map(|run| run.to_info()).collect(),
+            cleared_through_batch: barrier
+                .map_or(self.cleared_through_batch, |barrier| barrier.cleared_through_batch),
+            dropped_prefixes,
+            ..TreeManifest::default()
+        })
     }
 
     /// Returns whether one merge may have both `newer` and `older` as inputs.
@@ -79,9 +85,14 @@ impl Tree {
 
     /// Returns the last batch whose rows a rewrite of `run` discards because of FLUSHALL (K2).
     pub(crate) fn get_discarded_batch(&self, run: &Run) -> Option<u64> {
-        let oldest = self.barriers.iter().find(|barrier| includes_run(barrier, run));
-        (oldest.filter(|_| !is_bug_planted("merge_clears_snapshot")))
+        self.find_oldest_barrier(run)
             .map_or(self.cleared_through_batch, |barrier| barrier.cleared_through_batch)
+    }
+
+    /// Returns the oldest barrier that includes `run`.
+    pub(crate) fn find_oldest_barrier(&self, run: &Run) -> Option<&Barrier> {
+        let oldest = self.barriers.iter().find(|barrier| includes_run(barrier, run));
+        oldest.filter(|_| !is_bug_planted("merge_clears_snapshot"))
     }
 
     pub(crate) fn discards_rows(&self, run: &Run) -> bool {

@@ -4,7 +4,6 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tierkv_format::key::is_request;
 use tierkv_format::segment::Extent;
 use tierkv_format::{Key, Position, Record, SegmentInfo};
 
@@ -47,10 +46,9 @@ impl Tree {
     ) -> Result<Result<Vec<Option<Record>>, usize>, ReadError> {
         let byte_limit = self.source.context.config.segment_bytes;
         let (mut records, mut byte_count) = (vec![None::<Record>; keys.len()], 0);
-        for run in &self.runs {
+        for (run_index, run) in self.runs.iter().enumerate() {
             let indexes = Vec::from_iter((0..keys.len()).filter(|index| {
-                records[*index].is_none()
-                    && (is_request(keys[*index].position) || !self.is_cleared(run))
+                records[*index].is_none() && run_index < self.get_runs_for(keys[*index]).len()
             }));
             let positions = Vec::from_iter(indexes.iter().map(|index| keys[*index].position));
             let mut reads = Vec::new();

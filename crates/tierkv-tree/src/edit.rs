@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use tierkv_format::heat_summary::HeatInfo;
 use tierkv_format::ledger::UnrecordedExpiry;
-use tierkv_format::{Barrier, DamageInfo, Position, SegmentId};
+use tierkv_format::{Barrier, DamageInfo, DroppedPrefix, Position, SegmentId};
 
 use crate::error::EditConflict;
 use crate::heat::HeatPurge;
@@ -38,6 +38,7 @@ pub(crate) enum Change {
     Ingest(IngestChange),
     AddBarrier(Barrier),
     RemoveBarrier(u64),
+    SetDroppedPrefixes(Arc<[DroppedPrefix]>),
     /// Changes nothing. It shows [`Tree::wait_for_steps`] that the step is not published yet.
     StepToken(#[expect(dead_code)] Arc<RangeInclusive<Position>>),
 }
@@ -123,6 +124,7 @@ impl Tree {
                     tree.barriers.push(barrier.clone());
                 }
                 Change::RemoveBarrier(id) => tree.barriers.retain(|barrier| barrier.id != *id),
+                Change::SetDroppedPrefixes(prefixes) => tree.dropped_prefixes = prefixes.clone(),
                 Change::StepToken(_) => {}
                 Change::AddUnrecordedExpiry(expiry) => {
                     tree.unrecorded_expiry =

@@ -19,6 +19,7 @@ mod cached_lookup;
 mod compaction;
 mod context;
 mod damage;
+mod dropped_prefixes;
 mod edit;
 mod error;
 mod expiry_entries;

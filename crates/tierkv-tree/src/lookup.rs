@@ -56,10 +56,10 @@ impl Tree {
     #[inline]
     pub fn start_lookup(
         &self,
-        position: Position,
+        key: Key<'_>,
         may_read: impl FnOnce() -> bool,
     ) -> Option<StartedLookup> {
-        let segment = match self.find_candidate_run(0, position) {
+        let segment = match self.find_candidate_run(0, key) {
             None => return Some(StartedLookup::Absent),
             Some((_, Probe::Passed(segment))) => segment,
             Some(_) => return None,
@@ -67,7 +67,7 @@ impl Tree {
         self.record_lookup();
         let (disk_cache, id) =
             (&self.source.context.disk_cache, (self.source.namespace, &segment.info.id));
-        let read = disk_cache.start_row_read(id, &segment.disk_handle, position, may_read);
+        let read = disk_cache.start_row_read(id, &segment.disk_handle, key.position, may_read);
         read.map(StartedLookup::Reading)
     }
 
@@ -88,7 +88,7 @@ impl Tree {
     }
 
     async fn look_up(&self, key: Key<'_>, access: Access) -> Result<Option<Record>, ReadError> {
-        match self.start_lookup(key.position, || true) {
+        match self.start_lookup(key, || true) {
             Some(StartedLookup::Absent) => Ok(None),
             Some(StartedLookup::Reading(read)) => self.finish_lookup(read, key, access).await,
             None => Box::pin(self.search_runs(key, access)).await,
@@ -114,9 +114,9 @@ impl Tree {
     /// Callers box this future, which is several times larger than that of the common lookup.
     async fn search_runs(&self, key: Key<'_>, access: Access) -> Result<Option<Record>, ReadError> {
         self.record_lookup();
-        let runs = self.get_runs_for(key.position);
+        let runs = self.get_runs_for(key);
         let (mut next_index, mut prefetch) = (0, None);
-        while let Some((index, probe)) = self.find_candidate_run(next_index, key.position) {
+        while let Some((index, probe)) = self.find_candidate_run(next_index, key) {
             next_index = index + 1;
             let (run, older_runs) = (&runs[index], &runs[next_index..]);
             let result = match probe {

@@ -8,7 +8,7 @@ use bytes::{Buf, Bytes};
 use futures::TryStreamExt;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use tierkv_format::{Position, RecordKind, RecordRef, SegmentId};
+use tierkv_format::{DroppedPrefix, Position, RecordKind, RecordRef, SegmentId};
 use tierkv_runtime::yield_if_due;
 
 use crate::damage::DamagedRange;
@@ -167,7 +167,7 @@ pub(crate) enum Status {
     Current,
     /// A damaged object may have held a newer version.
     PossiblySuperseded,
-    /// An operator dropped a range that may have held a newer version.
+    /// An operator dropped its prefix, or a range that may have held a newer version.
     Dropped,
 }
 
@@ -177,6 +177,8 @@ pub(crate) struct Merger {
     /// The cursors that are at the current key, newest first.
     current_indexes: Vec<usize>,
     has_damage: bool,
+    /// For each cursor, the drops that hide its keys. It is empty if there is none.
+    drops: Vec<Vec<DroppedPrefix>>,
 }
 
 impl Merger {
@@ -194,7 +196,14 @@ impl Merger {
         }
         let cursors = try_join_all(opens).await?;
         let has_damage = cursors.iter().any(|cursor| !cursor.damage.is_empty());
-        Ok(Self { cursors, current_indexes: Vec::new(), has_damage })
+        Ok(Self { cursors, current_indexes: Vec::new(), has_damage, drops: Vec::new() })
+    }
+
+    /// Gives the keys of `drops`, which has a list for each run, the status [`Status::Dropped`].
+    pub fn hide_prefixes(&mut self, drops: &[&[DroppedPrefix]]) {
+        if drops.iter().any(|list| !list.is_empty()) {
+            self.drops = drops.iter().map(|list| list.to_vec()).collect();
+        }
     }
 
     /// Moves to the next key. Returns false at the end of the range.
@@ -237,6 +246,10 @@ impl Merger {
     #[inline]
     pub fn get_status(&self) -> Status {
         let record = self.get_record();
+        let drops = self.drops.get(self.current_indexes[0]);
+        if drops.is_some_and(|drops| drops.iter().any(|each| each.matches_key(record.get_key()))) {
+            return Status::Dropped;
+        }
         let is_marked = record.get_kind() == RecordKind::Damaged;
         if !self.has_damage && !is_marked {
             return Status::Current;

@@ -98,9 +98,15 @@ impl Tree {
         })
     }
 
-    /// Returns the runs that count for the family of `position`, newest first.
+    /// Returns the runs that count for `key`, newest first.
     #[inline]
-    pub(crate) fn get_runs_for(&self, position: Position) -> &[Arc<Run>] {
+    pub(crate) fn get_runs_for(&self, key: Key<'_>) -> &[Arc<Run>] {
+        let runs = self.get_uncleared_runs(key.position);
+        if self.dropped_prefixes.is_empty() { runs } else { self.select_undropped_runs(runs, key) }
+    }
+
+    #[inline]
+    fn get_uncleared_runs(&self, position: Position) -> &[Arc<Run>] {
         if self.cleared_through_batch.is_none()
             || Family::from_position(position) == Family::Request
         {
@@ -109,15 +115,16 @@ impl Tree {
         &self.runs[..self.runs.iter().take_while(|run| !self.is_cleared(run)).count()]
     }
 
-    /// Returns the first run from `first_index` on that RAM alone cannot exclude for `position`.
+    /// Returns the first run from `first_index` on that RAM alone cannot exclude for `key`.
     pub(crate) fn find_candidate_run(
         &self,
         first_index: usize,
-        position: Position,
+        key: Key<'_>,
     ) -> Option<(usize, Probe<'_>)> {
+        let position = key.position;
         let entries = self.probe_table.get_entries(&self.runs);
         entries.iter().for_each(prefetch_value);
-        let run_indexes = first_index..self.get_runs_for(position).len();
+        let run_indexes = first_index..self.get_runs_for(key).len();
         self.with_filters(|filters| {
             // The cache misses of all runs overlap.
             let mut probes = SmallVec::<[_; 16]>::new();
@@ -174,7 +181,7 @@ impl Tree {
 
     /// Returns true if the filters in RAM prove that no run holds `key`. False means unknown.
     pub fn is_absent(&self, key: Key<'_>) -> bool {
-        self.find_candidate_run(0, key.position).is_none()
+        self.find_candidate_run(0, key).is_none()
     }
 
     /// Returns true if a request ID that carries `id_time_ms` is later than all IDs that the runs

@@ -58,6 +58,8 @@ impl Tree {
 
         let mut merger =
             Merger::open(&self.source, &runs, &(from..=last), access, DamagePolicy::Accept).await?;
+        merger
+            .hide_prefixes(&Vec::from_iter(runs.iter().map(|(run, _)| self.get_drops_above(run))));
         let mut page = ScanPage { records: Vec::new(), next: last.checked_add(1) };
         while merger.advance().await? {
             let record = merger.get_record();

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use tierkv_format::ledger::UnrecordedExpiry;
 use tierkv_format::{
-    Barrier, DamageInfo, IngestInfo, NamespaceId, ObjectInfo, Retention, SegmentId, SegmentInfo,
-    TreeManifest,
+    Barrier, DamageInfo, DroppedPrefix, IngestInfo, NamespaceId, ObjectInfo, Retention, SegmentId,
+    SegmentInfo, TreeManifest,
 };
 
 use crate::context::TreeContext;
@@ -29,6 +29,7 @@ pub struct Tree {
     pub(crate) runs: Vec<Arc<Run>>,
     pub(crate) probe_table: ProbeTable,
     pub(crate) cleared_through_batch: Option<u64>,
+    pub(crate) dropped_prefixes: Arc<[DroppedPrefix]>,
     pub(crate) latest_request_id_ms: Option<u64>,
     pub(crate) heat: Arc<HeatSummaries>,
     pub(crate) ingest: Option<IngestInfo>,
@@ -55,6 +56,7 @@ impl Tree {
             ingest: manifest.ingest,
             committed_job_ids: manifest.committed_job_ids,
             barriers: manifest.barriers,
+            dropped_prefixes: manifest.dropped_prefixes.into(),
             unrecorded_expiry: manifest.unrecorded_expiry,
         })
     }
@@ -96,6 +98,7 @@ impl Tree {
             ingest: self.ingest,
             committed_job_ids: self.committed_job_ids.clone(),
             barriers: self.barriers.clone(),
+            dropped_prefixes: self.dropped_prefixes.to_vec(),
             unrecorded_expiry: self.unrecorded_expiry,
         }
     }
@@ -154,6 +157,7 @@ impl Tree {
             let summary = run.get_summary();
             !run.damage.is_empty()
                 || summary.tombstone_count > 0
+                || !self.get_discarded_drops(run).is_empty()
                 || summary.has_expired_data(retention)
                 || (self.discards_rows(run) && summary.record_count > summary.request_count)
         };

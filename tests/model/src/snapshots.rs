@@ -1,4 +1,4 @@
-//! One key under barriers, merges, FLUSHALL, erasure and a restore in place (K1 to K7).
+//! One key under barriers, merges, drops, erasure and a restore in place (K1 to K7).
 
 use crate::checker::{ENVIRONMENT, Protocol, Steps, find_first_violation};
 
@@ -83,7 +83,7 @@ pub struct State {
     barriers: Vec<Barrier>,
     last_batch: Batch,
     cleared_batch: Batch,
-    /// The last DEL or FLUSHALL, from the ledger.
+    /// The last DEL or drop, from the ledger.
     deleted_batch: Batch,
     ingest_batch: Option<Batch>,
     restore: Restore,
@@ -145,8 +145,9 @@ impl Snapshots {
             state.write_record(None, false);
             state.deleted_batch = state.last_batch;
         });
-        steps.add(OWNER, "runs FLUSHALL", |state| {
-            (state.last_batch, state.ingest_batch) = (state.last_batch + 1, None);
+        // FLUSHALL is this step and an abort of the ingest.
+        steps.add(OWNER, "drops the prefix", |state| {
+            state.last_batch += 1;
             (state.cleared_batch, state.deleted_batch) = (state.last_batch, state.last_batch);
         });
     }

@@ -18,6 +18,7 @@ mod memory;
 pub mod monitor;
 pub mod nemesis;
 pub mod parameters;
+pub mod prefix_drops;
 pub mod process;
 pub mod random;
 pub mod recovery;
@@ -174,6 +175,8 @@ pub async fn run_random_scenario(world: Arc<World>) {
         .then(|| world.spawn(ingest::IngestClient::new(&world).run_until_stopped(stop.clone())));
     let snapshot_client = (parameters.has_snapshots)
         .then(|| world.spawn(snapshots::run_rounds(world.clone(), stop.clone())));
+    let drop_client = (parameters.has_snapshots)
+        .then(|| world.spawn(prefix_drops::run_rounds(world.clone(), stop.clone())));
     let copy_bucket = async {
         if parameters.epilogue != Epilogue::RestoreBucket {
             return Vec::new();
@@ -189,7 +192,7 @@ pub async fn run_random_scenario(world: Arc<World>) {
     let markers = futures::future::OptionFuture::from(marker_client).await;
     futures::future::OptionFuture::from(import_client).await;
     futures::future::OptionFuture::from(ingest_client).await;
-    futures::future::OptionFuture::from(snapshot_client).await;
+    join_all(snapshot_client.into_iter().chain(drop_client)).await;
     let mut collections =
         futures::future::OptionFuture::from(collection_clients).await.unwrap_or_default();
     collections::check_histories(&world, &mut collections).await;

@@ -233,7 +233,7 @@ impl Parameters {
         Self { has_collections: true, ..self }
     }
 
-    /// Adds a snapshot schedule, and a client that takes, exports and restores snapshots.
+    /// Adds a snapshot schedule, and clients that take, export and restore snapshots, and drop prefixes.
     pub fn with_snapshots(mut self) -> Self {
         self.node.server.allow_flush = false;
         self.node.engine.default_settings.snapshots = "1s:2s,3s:6s".parse().expect("it is valid");

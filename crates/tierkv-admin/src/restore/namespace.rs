@@ -106,6 +106,9 @@ impl RestoreJob {
         };
         let reader = reader.context(IngestError::UnknownSnapshot)?;
         check_restorable(&reader.manifest, reader.barrier.batch)?;
+        let is_dropped =
+            reader.list_later_drops().any(|each| self.options.prefix.starts_with(&each.prefix));
+        ensure!(!is_dropped, IngestError::SnapshotCleared);
         Ok(reader)
     }
 
@@ -153,7 +156,9 @@ impl RestoreJob {
             rows.push(RowVersions {
                 old,
                 current: current[index].view(),
-                is_deleted: is_deleted || is_erased,
+                is_deleted: is_deleted
+                    || is_erased
+                    || reader.list_later_drops().any(|each| each.matches_key(keys[index])),
                 deleted_names: Vec::new(),
                 includes_absent: self.options.includes_absent,
             });

@@ -6,7 +6,8 @@ use futures::FutureExt;
 use futures::future::{join_all, try_join};
 use tierkv_format::manifest::ErasureProgress;
 use tierkv_format::{
-    Attachment, Barrier, IngestInfo, LogEntry, Manifest, NamedProcess, SegmentId, StreamId, Term,
+    Attachment, Barrier, DroppedPrefix, IngestInfo, LogEntry, Manifest, NamedProcess, SegmentId,
+    StreamId, Term,
 };
 use tierkv_runtime::TaskClass;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
@@ -42,6 +43,11 @@ pub(crate) enum Change {
     },
     /// The swap sets its batch, and the fields that follow from that.
     AddBarrier(Barrier),
+    /// Replaces the list of drops. The swap sets the batch of `dropped`.
+    DropPrefix {
+        earlier: Vec<DroppedPrefix>,
+        dropped: DroppedPrefix,
+    },
     Witnesses(Vec<NamedProcess>),
     /// Opens a term with this replica.
     Term(NamedProcess),
@@ -180,9 +186,11 @@ impl Committer {
         if let Some(clearing_batch) = clearing_batch {
             tree = tree.apply(&TreeEdit::clear(clearing_batch - 1))?;
         }
-        // No log shows a takeover that an ingest began or ended.
+        // No log shows a takeover that an ingest began or ended, or that a prefix was dropped.
         needs_both_objects |= tree.get_open_ingest() != proposal.tree.ingest
             && !is_bug_planted("ingest_in_one_manifest");
+        needs_both_objects |=
+            requests.iter().any(|request| matches!(request.change, Change::DropPrefix { .. }));
         proposal.set_tree(tree.get_manifest());
         for log in &logs {
             assert_eq!(proposal.get_open_attachment(), None, "{proposal:?} commits a batch itself");
@@ -345,7 +353,10 @@ fn apply_change(
             }
         }
         Change::BeginIngest { ingest, cleared_through_batch } => {
-            if *cleared_through_batch != proposal.tree.cleared_through_batch {
+            let drop_batch = tree.get_dropped_prefixes().last().map(|dropped| dropped.batch);
+            if *cleared_through_batch != proposal.tree.cleared_through_batch
+                || drop_batch == Some(proposal.get_flushed_batch())
+            {
                 return Err(EditConflict.into());
             }
             let (barrier_batch, start_ms) = (proposal.get_flushed_batch(), proposal.clock_ms);
@@ -356,6 +367,11 @@ fn apply_change(
             }))?;
         }
         Change::AddBarrier(barrier) => *tree = add_barrier(tree, proposal, barrier)?,
+        Change::DropPrefix { earlier, dropped } => {
+            let dropped = DroppedPrefix { batch: proposal.get_flushed_batch(), ..dropped.clone() };
+            *tree =
+                tree.apply(&TreeEdit::set_dropped_prefixes([earlier, &[dropped][..]].concat()))?;
+        }
         Change::Witnesses(witnesses) => proposal.set_witnesses(witnesses.clone()),
         Change::Term(replica) => {
             let (replica, witnesses) = (replica.clone(), proposal.witness_processes.clone());

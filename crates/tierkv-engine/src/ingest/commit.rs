@@ -183,6 +183,7 @@ impl Namespace {
         run: VerifiedRun,
         uploads: Arc<UploadScope>,
     ) -> Result<(), EngineError> {
+        let _guard = self.ingests.replacement_lock.lock().await;
         // From here on, the row index gains only written rows, and those win over the run.
         self.index.suspend_fills();
         let rows = self.rows.clone();

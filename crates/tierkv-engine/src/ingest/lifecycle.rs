@@ -176,7 +176,15 @@ impl Namespace {
         }
         if !is_bug_planted("ingest_begins_without_flush") {
             // A FLUSHALL has no log, so no flush would run, and no ingested row could be cached.
-            if self.index.has_unflushed_clear() {
+            // A drop would hide the keys of a run at its own batch.
+            let manifest = self.get_published();
+            if self.index.has_unflushed_clear()
+                || manifest
+                    .tree
+                    .dropped_prefixes
+                    .iter()
+                    .any(|each| each.batch == manifest.last_batch)
+            {
                 let slots = self.engine.get_cluster_record().get_slot_map().get_slots(self.id);
                 self.writer.queue_filler_record(*slots.start());
             }
@@ -194,6 +202,7 @@ impl Namespace {
             restores_erased: source.restore_before_ms.is_some(),
             snapshot_batch,
             flush_start_ms,
+            ignores_drops: source.ignores_flushall,
         };
         Ok(self.publish_change(Change::BeginIngest { ingest, cleared_through_batch }).await?)
     }

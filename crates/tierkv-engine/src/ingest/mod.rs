@@ -17,6 +17,7 @@ use tokio::time::Instant;
 
 use crate::error::{EngineError, ReadError, TreeError};
 use crate::ledger::SourceError;
+use crate::prefix_drops::MAX_DROP_COUNT;
 use crate::snapshots::MAX_MANUAL_SNAPSHOT_COUNT;
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -47,7 +48,7 @@ pub enum IngestError {
     )]
     UnknownSnapshot,
     #[error(
-        "a FLUSHALL follows the snapshot; to undo it, export the snapshot and import it with --undo-flushall"
+        "a FLUSHALL or a drop follows the snapshot; to undo it, export the snapshot and import it with --undo-flushall"
     )]
     SnapshotCleared,
     #[error(
@@ -59,6 +60,10 @@ pub enum IngestError {
         "a migration is open, and may have missed deletes; cut it over, or run `tierkv migrate --abort`"
     )]
     RestoreBesideMigration,
+    #[error(
+        "{MAX_DROP_COUNT} dropped prefixes are not erased yet; wait for up to erasure_deadline"
+    )]
+    DropLimit,
     /// The records or objects of the ingest break a rule.
     #[error("{0}")]
     Invalid(String),
@@ -98,9 +103,14 @@ impl From<BuildError> for IngestError {
 }
 
 /// What an owner holds of its ingests, beside the manifest.
+#[derive(Default)]
 pub(crate) struct Ingests {
     /// Held from before the flush of a BEGIN until its swap is visible.
     begin_lock: std::sync::Arc<tokio::sync::Mutex<()>>,
+    /// Held while a commit or a drop replaces rows, and while the list of drops changes.
+    pub replacement_lock: std::sync::Arc<tokio::sync::Mutex<()>>,
+    /// The node's uptime at the start of the latest drop, or 0.
+    pub drop_uptime_us: std::sync::atomic::AtomicU64,
     /// The latest commit. At most one runs.
     commit: Mutex<Option<commit::CommitTask>>,
     /// Former owners committed their batches before this time. `None` if there is no such batch.
@@ -111,6 +121,6 @@ impl Ingests {
     /// `manifest` is that of the activation.
     pub fn new(manifest: &Manifest) -> Self {
         let takeover_time = (manifest.last_batch > 0).then(Instant::now);
-        Self { begin_lock: Default::default(), commit: Mutex::default(), takeover_time }
+        Self { takeover_time, ..Self::default() }
     }
 }

@@ -60,7 +60,7 @@ struct State {
 }
 
 pub(crate) struct RecentBatches {
-    start_time: Instant,
+    pub start_time: Instant,
     limit_bytes: usize,
     state: Mutex<State>,
 }

@@ -79,9 +79,14 @@ impl Namespace {
             .map(|expiry| LedgerEntry::for_expiry(expiry.last_batch, expiry.end_ms));
         let published_clock_ms = self.get_published_clock_ms();
         let record = self.load_stored_record(key, deadline);
+        let is_dropped = self.get_tree().is_ok_and(|tree| {
+            tree.get_dropped_prefixes()
+                .iter()
+                .any(|each| each.matches_key(key) && each.is_since(erased_before_ms))
+        });
         let (ledger, is_cleared) = (
             self.ledger.clone(),
-            self.ledger.is_cleared_since(Source::default(), erased_before_ms),
+            self.ledger.is_cleared_since(Source::default(), erased_before_ms) || is_dropped,
         );
         async move {
             // The entries share a block, and so a request to the store.

@@ -5,6 +5,7 @@
 
 mod block_filter;
 mod block_loader;
+mod dropped_prefixes;
 mod evidence;
 mod expiry_entries;
 mod migrations;
@@ -48,6 +49,8 @@ pub(crate) struct Ledger {
     is_tracking_writes: AtomicBool,
     /// The number of ingests that are open or about to be.
     barrier_count: AtomicUsize,
+    /// Locked before `timeline`.
+    dropped_prefixes: Mutex<Vec<tierkv_format::DroppedPrefix>>,
     timeline: Mutex<Timeline>,
     /// Notified when batches become visible while no time is known.
     time_missed: Notify,
@@ -120,6 +123,7 @@ impl Ledger {
             is_tracking_writes: tracked_imports::has_tracked_import(manifest).into(),
             is_recording: manifest.ledger.is_some().into(),
             timeline,
+            dropped_prefixes: manifest.tree.dropped_prefixes.clone().into(),
             time_missed: Notify::new(),
         })
     }
@@ -361,7 +365,7 @@ impl Namespace {
         self.publish_barrier().await
     }
 
-    async fn wait_for_deletion_time(&self) -> u64 {
+    pub(crate) async fn wait_for_deletion_time(&self) -> u64 {
         loop {
             match self.clock.get_deletion_time_ms() {
                 Some(now_ms) => return now_ms,

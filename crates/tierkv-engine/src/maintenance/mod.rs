@@ -47,6 +47,7 @@ impl Namespace {
         self.spawn_task(TaskClass::Control, self.clone().run_snapshot_schedule().map(drop));
         self.start_periodic_tasks();
         self.resume_ingest();
+        self.spawn_task(TaskClass::Control, self.clone().finish_inherited_drop());
         if self.id == 0 {
             self.spawn_task(TaskClass::Control, self.clone().run_stream_scans());
         }

@@ -51,6 +51,7 @@ pub(crate) fn add_barrier(
         branch_id: proposal.find_branch_id(batch),
         cleared_through_batch: proposal.tree.cleared_through_batch,
         end_ms: proposal.clock_ms,
+        drop_number: tree.get_dropped_prefixes().last().map_or(0, |dropped| dropped.number),
         ..barrier.clone()
     };
     tree.apply(&TreeEdit::remove_barriers(replaced.map(|other| other.id)))?

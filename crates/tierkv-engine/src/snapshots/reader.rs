@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tierkv_format::ledger::{EntryKey, LedgerEntry};
-use tierkv_format::{Barrier, Manifest, NamespaceId};
+use tierkv_format::{Barrier, DroppedPrefix, Manifest, NamespaceId};
 use tierkv_runtime::instrument::is_bug_planted;
 use tierkv_tree::TreeContext;
 
@@ -65,6 +65,15 @@ impl BarrierReader {
         let changes =
             StoredSnapshot { tree: head.tree.select_changes(&barrier, last_batch), ..head };
         Some(Self { barrier, manifest, snapshot, changes })
+    }
+
+    /// Returns the drops that follow the snapshot.
+    pub fn list_later_drops(&self) -> impl Iterator<Item = &DroppedPrefix> {
+        self.manifest
+            .tree
+            .dropped_prefixes
+            .iter()
+            .filter(|each| each.number > self.barrier.drop_number)
     }
 
     /// Returns those of `entry_keys` whose deletion follows the snapshot, in order.

@@ -346,7 +346,10 @@ impl Transaction<'_> {
             })
         };
         let [deleted, erased, summary] = ledger.get_key().compute_row_keys(key);
-        if !source.ignores_flushall && ledger.is_cleared_since(source, cutoff_ms) {
+        if !source.ignores_flushall
+            && (ledger.is_cleared_since(source, cutoff_ms)
+                || ledger.is_dropped_since(key, source, cutoff_ms))
+        {
             return RowFilter::Cleared;
         } else if is_deleted(deleted.view()) || is_deleted(erased.view()) {
             record_probe("engine.imported_row_dropped");

@@ -14,6 +14,7 @@ mod ledger;
 mod ledger_times;
 mod memory;
 mod model;
+mod prefix_drops;
 mod reads;
 mod replicas;
 mod requests;

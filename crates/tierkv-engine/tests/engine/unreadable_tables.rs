@@ -145,3 +145,28 @@ async fn scrubber_soon_returns_to_the_segments_of_a_run_index_that_was_unreadabl
     sleep_seconds(3600).await;
     assert_eq!(node.namespace.get_statistics().suspected_object_count, 1);
 }
+
+/// Returns `kept` after its prefix was dropped before or after its damage was published, and after
+/// the withdrawal of that damage.
+async fn read_dropped_key_after_withdrawal(run_count_before_drop: u64) -> Option<String> {
+    let mut cluster = Cluster::create(1).await;
+    cluster.config.default_settings.snapshots = "off".parse().unwrap();
+    let node = start_with_fault(&cluster, Fault::NotFound).await;
+    write_runs(&node, run_count_before_drop, 600).await;
+    node.namespace.drop_prefix(1, "kep".into()).await.unwrap();
+    write_runs(&node, 60 - run_count_before_drop, 600).await;
+    assert_eq!(node.namespace.get_statistics().damaged_range_count, 1);
+    cluster.backend.set_faults([]);
+    write_runs(&node, 8, 600).await;
+    assert_eq!(node.namespace.get_statistics().damaged_range_count, 0);
+    node.evict_rows();
+    node.get("kept").await
+}
+
+#[tokio::test(start_paused = true)]
+async fn withdrawn_damage_restores_no_key_of_a_dropped_prefix() {
+    assert_eq!(read_dropped_key_after_withdrawal(0).await, None);
+    assert_eq!(read_dropped_key_after_withdrawal(50).await, None);
+    tierkv_runtime::instrument::plant_bug(Some("damage_crosses_drop"));
+    assert_eq!(read_dropped_key_after_withdrawal(50).await.is_some(), cfg!(debug_assertions));
+}

@@ -26,6 +26,7 @@ const SYNTAX_ERROR: Refusal = Refusal::Fixed(
      COMMIT namespace job-id ingest-id object-id length checksum [batch branch-id], ABORT namespace ingest-id, \
      CLOCK namespace, WRITES namespace ingest-id since-us, OPENMIGRATION namespace run-id prefix-digest, \
      CLOSEMIGRATION namespace run-id [RAISEFLOOR], ABORTMIGRATIONS namespace, RAISEFLOOR namespace, \
+     DROP namespace job-id prefix-byte..., \
      RESTORE namespace job-id snapshot-id, SNAPSHOT namespace snapshot-id, DELETESNAPSHOT namespace snapshot-id, \
      TRACK namespace job-id since-us, or UNTRACK namespace job-id",
 );
@@ -35,6 +36,7 @@ enum Step {
     Restore { job_id: u64, snapshot_id: u64 },
     Snapshot { id: u64 },
     DeleteSnapshot { id: u64 },
+    Drop { job_id: u64, prefix: Vec<u8> },
     Commit(CommitRequest),
     Abort { ingest_id: u64 },
     Clock,
@@ -50,7 +52,7 @@ impl Step {
     fn needs_admin_role(&self) -> bool {
         match self {
             Self::Begin { source, .. } => source.restore_before_ms.is_some(),
-            Self::Restore { .. } | Self::DeleteSnapshot { .. } => true,
+            Self::Restore { .. } | Self::DeleteSnapshot { .. } | Self::Drop { .. } => true,
             _ => false,
         }
     }
@@ -91,6 +93,10 @@ fn parse_step(arguments: Arguments<'_>) -> Option<(NamespaceId, Step)> {
         ("restore", 6) => Step::Restore { job_id: parse_number(4)?, snapshot_id: parse_number(5)? },
         ("snapshot", 5) => Step::Snapshot { id: parse_number(4)? },
         ("deletesnapshot", 5) => Step::DeleteSnapshot { id: parse_number(4)? },
+        ("drop", count @ 6..) => {
+            let prefix = (5..count).map(|index| parse_number(index)?.try_into().ok());
+            Step::Drop { job_id: parse_number(4)?, prefix: prefix.collect::<Option<_>>()? }
+        }
         ("abort", 5) => Step::Abort { ingest_id: parse_number(4)? },
         ("clock", 4) => Step::Clock,
         ("openmigration", 6) => {
@@ -138,6 +144,10 @@ async fn run_step(
         Step::DeleteSnapshot { id } => {
             namespace.delete_snapshots(vec![id]).await?;
             ("closed", [0, 0])
+        }
+        Step::Drop { job_id, prefix } => {
+            namespace.drop_prefix(job_id, prefix.into()).await?;
+            ("committed", [0, 0])
         }
         Step::Commit(request) => match namespace.commit_ingest(request, PROGRESS_INTERVAL).await? {
             CommitProgress::Verifying { verified_segment_count } => {

@@ -21,6 +21,7 @@ impl Tree {
             has_unreadable_object(run)
                 || !run.source_logs.is_empty()
                 || self.has_overlapped_damage(run)
+                || self.has_damage_below_drop(run)
         };
         self.runs.iter().filter(|run| is_blocked(run)).map(|run| run.id).collect()
     }

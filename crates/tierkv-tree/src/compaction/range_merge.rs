@@ -4,7 +4,9 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use tierkv_format::ledger::{Deletion, LedgerEntry};
-use tierkv_format::{Position, Record, RecordKind, RecordRef, Retention, SegmentId, SegmentInfo};
+use tierkv_format::{
+    DroppedPrefix, Position, Record, RecordKind, RecordRef, Retention, SegmentId, SegmentInfo,
+};
 use tierkv_runtime::instrument::record_probe;
 
 use crate::damage::{DamagedRange, is_withdrawable};
@@ -37,6 +39,8 @@ pub(super) struct RangeMerge<'a> {
     pub uploader: &'a Uploader,
     /// Newest first, each with whether it is cleared.
     pub inputs: Vec<(Arc<Run>, bool)>,
+    /// For each input, the drops whose keys are discarded.
+    pub drops: Vec<&'a [DroppedPrefix]>,
     pub positions: RangeInclusive<Position>,
     pub retention: Retention,
     pub has_older_runs: bool,
@@ -77,6 +81,7 @@ impl RangeMerge<'_> {
             self.damage_policy,
         )
         .await?;
+        merger.hide_prefixes(&self.drops);
         let input_ids = self.inputs.iter().map(|(run, _)| run.id).collect();
         let mut heats = MergedHeat::new(source, input_ids, self.positions.clone());
         let mut discarded_keys = DiscardedKeys::default();
@@ -89,7 +94,10 @@ impl RangeMerge<'_> {
                     record_probe("tree.record_marked_as_damaged");
                     merger.get_record().mark_as_damaged()
                 }
-                Status::Dropped => continue,
+                Status::Dropped => {
+                    discarded_keys.add_position(merger.get_record().get_position());
+                    continue;
+                }
             };
             let record = replacement.as_ref().map_or(merger.get_record(), Record::view);
             let position = record.get_position();

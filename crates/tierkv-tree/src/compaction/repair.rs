@@ -131,6 +131,7 @@ impl Repair<'_> {
             let merge = RangeMerge {
                 uploader: self.uploader,
                 inputs: vec![(Arc::new(Run { damage: Vec::new(), ..self.run.clone() }), false)],
+                drops: Vec::new(),
                 positions: segments[segment_index].get_positions(),
                 retention: Retention::default(),
                 has_older_runs: true,

@@ -56,12 +56,16 @@ pub(super) async fn run_step(
     let merge = RangeMerge {
         uploader: &uploader,
         inputs: inputs.iter().map(|run| (run.clone(), tree.discards_rows(run))).collect(),
+        drops: inputs.iter().map(|run| tree.get_discarded_drops(run)).collect(),
         positions: first..=last,
         retention,
         has_older_runs: (older_runs.clone().next().is_some() || is_above_barrier)
             && !is_bug_planted("drop_any_tombstone"),
         damage_policy: if is_bug_planted("merge_past_unreadable") {
             DamagePolicy::Accept
+        } else if tree.get_drops_above(oldest).len() > tree.get_drops_above(newest).len() {
+            // A withdrawal would restore the dropped keys of the segment above their drop (J2).
+            DamagePolicy::Fail
         } else {
             DamagePolicy::AcceptConfirmed
         },

@@ -13,7 +13,8 @@ use tierkv_format::segment::{
     is_frame_intact,
 };
 use tierkv_format::{
-    FormatError, OwnedKey, Position, RecordKind, RecordRef, SegmentInfo, get_position_slot,
+    DroppedPrefix, FormatError, OwnedKey, Position, RecordKind, RecordRef, SegmentInfo,
+    get_position_slot,
 };
 use tierkv_runtime::instrument::is_bug_planted;
 use tierkv_runtime::yield_if_due;
@@ -66,14 +67,25 @@ impl Tree {
             source_batch,
         };
         let entries = self.load_entries(positions, cutoff).await?;
-        if entries.is_empty() || is_bug_planted("ingest_ignores_ledger") {
+        // A drop that follows the BEGIN hides the run's keys by itself.
+        let applies = |each: &&DroppedPrefix| {
+            self.ingest
+                .is_some_and(|ingest| each.batch < ingest.barrier_batch && !ingest.ignores_drops)
+                && each.applies_to_source(cutoff_ms, source_batch, included_batch)
+                && !is_bug_planted("ingest_ignores_drop")
+        };
+        let drops = Vec::from_iter(self.dropped_prefixes.iter().filter(applies));
+        if (entries.is_empty() && drops.is_empty()) || is_bug_planted("ingest_ignores_ledger") {
             return Ok(Vec::new());
         }
         let entry_positions = BTreeSet::from_iter(entries.iter().map(|entry| entry.position));
         let (mut deleted, mut fields) = (Vec::new(), Vec::new());
         for (index, record) in records.enumerate() {
             yield_if_due(PROBE_COST_BYTES).await;
-            if !entry_positions.contains(&positions[index]) {
+            if drops.iter().any(|each| each.matches_key(record.get_key())) {
+                deleted.push((index, DeletedData::Row));
+                continue;
+            } else if entries.is_empty() || !entry_positions.contains(&positions[index]) {
                 continue;
             }
             let [is_deleted, is_erased, has_deleted_field] = (ledger_key

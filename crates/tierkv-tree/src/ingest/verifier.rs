@@ -237,8 +237,7 @@ impl IngestVerifier {
             return Ok(false);
         }
         let records = Vec::from_iter(BlockRecords::new(blocks));
-        let tree =
-            tree.select_runs(tree.get_runs_below_ingest().iter(), tree.cleared_through_batch);
+        let tree = tree.select_runs(tree.get_runs_below_ingest().iter(), None);
         let keys = Vec::from_iter(deleted.iter().map(|(index, _)| records[*index].get_key()));
         let mut checked_count = 0;
         while checked_count < keys.len() {

@@ -15,6 +15,7 @@ mod node;
 mod options;
 mod owners;
 mod paths;
+mod prefix_drop;
 mod removed_settings;
 mod restore;
 mod serve;
@@ -67,6 +68,8 @@ enum Command {
     Snapshot(snapshots::SnapshotCommand),
     /// Undo the overwrites and inserts since a snapshot, beside live traffic
     Restore(restore::RestoreArgs),
+    /// Delete all keys with a prefix, in seconds
+    Drop(prefix_drop::DropArgs),
     /// Load Parquet, CSV or JSON Lines files into hashes or strings
     Import(Box<bulk::ImportArgs>),
     /// Copy a live Redis or Valkey, follow its changes, and compare the two sides
@@ -132,6 +135,7 @@ pub fn run_command(arguments: Vec<OsString>) -> Result<()> {
             block_on_all_cores(snapshots::run_snapshot_command(command, main_time))
         }
         Command::Restore(args) => block_on_all_cores(restore::run_restore(args, main_time)),
+        Command::Drop(args) => block_on_all_cores(prefix_drop::run_drop(args, main_time)),
         Command::Import(args) => bulk::run_import(*args, main_time),
         Command::Migrate(args) => block_on(migrate::run_migrate(args)),
         Command::Warm(args) => bulk::run_warm(&args),

@@ -127,3 +127,31 @@ fn running_nodes_adopt_a_schedule() {
         run_tool(&cluster, "snapshot list").matches("ready").count() >= 2
     });
 }
+
+#[test]
+fn dropped_table_stays_absent_until_an_import_undoes_the_drop() {
+    let mut cluster = Cluster::start(2, 3, "");
+    let (keys, directory) = (["t:a", "t:b", "t"], tempfile::tempdir().unwrap());
+    run_commands(&mut cluster.create_client(), "SET t:a 1; SET t:b 1; SET t 1");
+    let id = run_tool(&cluster, "snapshot create").trim().to_owned();
+    assert!(run_tool(&cluster, "drop --prefix t:").contains("2 of a sample of 3 keys"));
+    assert!(run_failing_tool(&cluster, "drop --prefix= --apply").contains("not empty"));
+    run_tool(&cluster, "drop --prefix t: --apply");
+    cluster.kill_node(0);
+    cluster.start_all_nodes();
+    assert_eq!(read_lengths(&mut cluster.create_client(), &keys), [0, 0, 1]);
+
+    run_tool(
+        &cluster,
+        &format!("export --snapshot {id} --output {}/files", directory.path().display()),
+    );
+    for (flag, expected) in [(None, [0, 0, 1]), (Some("--undo-flushall"), [1; 3])] {
+        let mut import = create_command();
+        import.args(["import", "files", "--address", &cluster.get_address(1)]).args(flag);
+        assert_eq!(
+            import.current_dir(&directory).output().unwrap().status.success(),
+            flag.is_some()
+        );
+        assert_eq!(read_lengths(&mut cluster.create_client(), &keys), expected);
+    }
+}

@@ -20,6 +20,7 @@ mod ledger;
 mod overload;
 mod planted_bugs;
 mod ports;
+mod prefix_drops;
 mod proxy;
 mod public_bugs;
 mod replicas;

@@ -233,6 +233,7 @@ fn seeds_pass_with_snapshots_and_reach_their_rare_paths() {
         "admin.restore_rereads_head",
         "engine.snapshot_expired",
         "engine.snapshot_scheduled",
+        "simulation.drop_acknowledged",
         "simulation.restore_finished",
         "simulation.restore_killed",
         "simulation.snapshot_exported",
