@@ -32,6 +32,8 @@ pub struct ExportOptions {
     /// `None` selects the current state.
     pub snapshot_id: Option<u64>,
     pub prefix: Vec<u8>,
+    /// Exports a snapshot although the ledger may lack an ERASE that follows it.
+    pub accepts_lost_deletes: bool,
 }
 
 #[derive(Clone, Copy, Default)]

@@ -83,6 +83,10 @@ impl NamespaceScan {
         let reader =
             retry_read(|| BarrierReader::open(context.clone(), *namespace, reader, id)).await?;
         let reader = reader.ok_or(IngestError::UnknownSnapshot)?;
+        ensure!(
+            self.options.accepts_lost_deletes || reader.has_complete_ledger(&self.ledger_key),
+            IngestError::SnapshotBelowFloor
+        );
         let barrier = state.barrier.get_or_insert_with(|| reader.barrier.clone());
         ensure!(barrier.is_same_state(&reader.barrier), IngestError::UnknownSnapshot);
         self.scan_snapshot(&reader.snapshot, Some(&reader), state, writer).await

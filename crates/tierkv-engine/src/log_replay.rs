@@ -96,16 +96,19 @@ pub async fn reread_source_logs(
     Ok(LogReread::Unimproved(logs))
 }
 
-/// Returns the newest record of each key in the logs of `manifest` that follow the last FLUSHALL, in
+/// Returns the newest record of each key in the logs of `manifest`, except for cleared rows, in
 /// record order. An unreadable log is an error.
 pub(crate) async fn read_logged_records(
     reader: &LogReader,
     manifest: &Manifest,
 ) -> Result<Vec<Record>, EngineError> {
     let namespace = manifest.namespace as NamespaceId;
-    let cleared_count =
-        manifest.logs.partition_point(|log| Some(log.batch) <= manifest.tree.cleared_through_batch);
-    let logs = reader.read_logs(namespace, &manifest.logs[cleared_count..]).await?;
+    let mut logs = reader.read_logs(namespace, &manifest.logs).await?;
+    for log in &mut logs {
+        let is_cleared = Some(log.entry.batch) <= manifest.tree.cleared_through_batch;
+        log.records
+            .retain(|record| !is_cleared || tierkv_format::key::is_request(record.get_position()));
+    }
     if let Some(log) = logs.iter().find(|log| !log.damaged.is_empty()) {
         let object = log.entry.segment.id.get_object_key(namespace, SegmentKind::Log);
         return Err(ReadError::for_corrupt_object(object).into());

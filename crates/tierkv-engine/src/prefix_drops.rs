@@ -11,7 +11,7 @@ use tierkv_runtime::TaskClass;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_tree::TreeEdit;
 use tokio::sync::oneshot;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::commit::Change;
 use crate::error::EngineError;
@@ -20,6 +20,9 @@ use crate::namespace::Namespace;
 
 /// Limits the size of the manifest, and the comparisons of a lookup.
 pub(crate) const MAX_DROP_COUNT: usize = 256;
+
+/// Writes wait for this flush, which damaged runs can block for hours.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Returns the drops of `manifest` that a read, a receipt or an import still needs.
 fn list_needed_drops(manifest: &Manifest) -> Vec<DroppedPrefix> {
@@ -91,9 +94,13 @@ impl Namespace {
         self.ingests.drop_uptime_us.store(self.get_uptime().as_micros().max(1) as u64, SeqCst);
         self.writer.pause_evaluation();
         if !is_bug_planted("drop_keeps_unflushed_rows") {
-            self.flush_memtable().await?;
+            let Ok(result) = timeout(FLUSH_TIMEOUT, self.flush_memtable()).await else {
+                self.writer.resume_evaluation();
+                return Err(EngineError::Timeout("the flush of a drop"));
+            };
+            result?;
         }
-        self.index.suspend_fills();
+        self.suspend_fills()?;
         if !is_bug_planted("drop_keeps_cached_rows") {
             self.rows.remove_rows(|row| dropped.matches_key(row.get_record().get_key())).await;
         }

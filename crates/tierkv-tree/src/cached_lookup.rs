@@ -12,7 +12,7 @@ impl Tree {
     /// Returns the result of [`Self::get`], or `None` if the caches do not prove it. It changes no heat.
     pub async fn load_cached(&self, key: Key<'_>) -> Option<Option<Record>> {
         let (source, position, mut next_index) = (&self.source, key.position, 0);
-        while let Some((index, probe)) = self.find_candidate_run(next_index, position) {
+        while let Some((index, probe)) = self.find_candidate_run(next_index, key) {
             next_index = index + 1;
             if self.runs[index].damage.iter().any(|range| range.info.contains_position(position)) {
                 return None;

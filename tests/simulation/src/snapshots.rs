@@ -40,6 +40,7 @@ const CASES: &[[&str; 7]] = &[
     ["HSET a 1 b 1", "HDEL b; HSET a 2 b 2", "", "HGETALL", "a 1 b 1", "a 2 b 2", "a 1 b 2"],
     ["HSET a 1 b 1", "HSET a 2; HPEXPIRE 1 FIELDS 1 b", "", "HGETALL", "a 1 b 1", "a 2", "a 1"],
     ["HSET a 1 b 1", "HSET a 2", "HDEL b", "HGETALL", "a 1 b 1", "a 2", "a 1|a 2"],
+    ["SADD a", "SADD b", "SADD b", "SISMEMBER b", "a", "1", "1"],
     ["SADD a b", "SREM a b; SADD a c", "", "SMISMEMBER a b c", "a b", "1 0 1", "1 0 0"],
     [
         "ZADD 1 a 2 b 3 c",

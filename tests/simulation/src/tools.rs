@@ -52,7 +52,8 @@ impl Tool {
     pub async fn export_snapshot(&self, id: u64, prefix: &str) -> Result<ExportSummary> {
         let env = &self.world.env;
         let output = ExportOutput::Bucket(MemoryBackend::new(env.next_u64()).create_store(env));
-        let options = ExportOptions { snapshot_id: Some(id), prefix: prefix.into() };
+        let options =
+            ExportOptions { snapshot_id: Some(id), prefix: prefix.into(), ..Default::default() };
         export_cluster(env.clone(), self.admin.store.clone(), output, options, None, drop).await
     }
 

@@ -42,6 +42,8 @@ pub enum KeyOutcome {
     Absent,
     /// It, or a field or member, was deleted and written again, and keeps that later value.
     Rewritten,
+    /// It was written during the restore, and keeps all of its current data. This replaces an earlier outcome.
+    Concurrent,
 }
 
 #[derive(Clone, Default)]
@@ -52,13 +54,13 @@ pub struct RestoreOptions {
     pub includes_absent: bool,
     /// Ends an open bulk import.
     pub aborts_import: bool,
-    /// Receives each key with each of its outcomes, before its namespace commits.
+    /// Receives each key with each of its outcomes.
     pub report_key: Option<fn(KeyOutcome, &[u8])>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RestoreSummary {
-    key_counts: [u64; 5],
+    key_counts: [u64; 6],
 }
 
 impl RestoreSummary {
@@ -80,6 +82,11 @@ impl RestoreSummary {
                 report_key(outcome, key);
             }
         }
+    }
+
+    fn move_key(&mut self, from: KeyOutcome, to: KeyOutcome) {
+        self.key_counts[from as usize] = self.key_counts[from as usize].saturating_sub(1);
+        self.key_counts[to as usize] += 1;
     }
 
     fn sum_counts(summaries: BTreeMap<NamespaceId, Self>) -> Self {
@@ -110,7 +117,7 @@ impl Admin {
                 .env
                 .spawn(TaskClass::Background, job.clone().restore_namespace(namespace, None))
                 .await?
-                .0)
+                .summary)
         };
         let namespace_count = self.cluster_record.namespace_count;
         run_phase(namespace_count, TOTAL_PERMIT_COUNT, report_progress, plan)
@@ -222,14 +229,20 @@ impl Admin {
                 TaskClass::Background,
                 job.clone().restore_namespace(namespace, Some(target)),
             );
-            let (summary, request) =
+            let comparison =
                 timeout_at(expiry_time, build).await.map_err(|_| IngestError::Closed)??;
             drop(permit);
-            let arguments = request.expect("the restore has a target").list_arguments();
+            let arguments = comparison.request.expect("the restore has a target").list_arguments();
             let (state, ..) = owners.send_step("COMMIT", namespace, arguments).await?;
             ensure!(state == "committed", "TIERKV INGEST COMMIT returned the state {state:?}");
             open_ingests.lock().expect("no thread panics").remove(&namespace);
-            Ok(summary)
+            let _permit = permits.acquire_many(permit_counts[&namespace]).await?;
+            self.env
+                .spawn(
+                    TaskClass::Background,
+                    job.clone().count_concurrent_writes(namespace, comparison),
+                )
+                .await
         };
         let report = |count| owners.report_progress("Restoring", count);
         let summaries = run_phase(namespace_count, CONCURRENT_STEP_COUNT, report, restore).await;

@@ -15,7 +15,7 @@ use tierkv_runtime::instrument::record_probe;
 use tierkv_tree::TreeContext;
 
 use super::row::{RowChange, RowVersions};
-use super::{RestoreOptions, RestoreSummary};
+use super::{KeyOutcome, RestoreOptions, RestoreSummary};
 use crate::snapshots::sum_changed_bytes;
 
 const PAGE_BYTES: usize = 4 << 20;
@@ -39,13 +39,56 @@ struct Cursor {
     next: Option<Position>,
 }
 
+#[derive(Default)]
+pub(super) struct Comparison {
+    pub summary: RestoreSummary,
+    /// Commits the changes, if there was a target.
+    pub request: Option<CommitRequest>,
+    /// In position order.
+    changes: Vec<(Position, KeyOutcome)>,
+}
+
+impl Comparison {
+    fn find_outcome(&self, position: Position) -> Option<KeyOutcome> {
+        Some(self.changes[self.changes.binary_search_by_key(&position, |change| change.0).ok()?].1)
+    }
+}
+
 impl RestoreJob {
-    /// Without a `target`, it only counts the changes. Otherwise it also returns the request that commits them.
+    /// Without a `target`, it only counts the changes.
     pub async fn restore_namespace(
         self: Arc<Self>,
         namespace: NamespaceId,
         target: Option<IngestTarget>,
-    ) -> Result<(RestoreSummary, Option<CommitRequest>)> {
+    ) -> Result<Comparison> {
+        self.compare_rows(namespace, target, None).await
+    }
+
+    /// Counts the changes of the committed `comparison` that concurrent writes have hidden.
+    pub async fn count_concurrent_writes(
+        self: Arc<Self>,
+        namespace: NamespaceId,
+        mut comparison: Comparison,
+    ) -> Result<RestoreSummary> {
+        if !comparison.changes.is_empty() {
+            for (position, _) in
+                self.compare_rows(namespace, None, Some(&comparison)).await?.changes
+            {
+                let outcome =
+                    comparison.find_outcome(position).expect("only its keys were compared");
+                comparison.summary.move_key(outcome, KeyOutcome::Concurrent);
+            }
+        }
+        Ok(comparison.summary)
+    }
+
+    /// With `committed`, it compares only the keys that this has changed.
+    async fn compare_rows(
+        &self,
+        namespace: NamespaceId,
+        target: Option<IngestTarget>,
+        committed: Option<&Comparison>,
+    ) -> Result<Comparison> {
         let mut reader = self.open_reader(namespace, target).await?;
         let (barrier, mut builder) = (reader.barrier.clone(), None);
         if let Some(target) = target {
@@ -62,9 +105,9 @@ impl RestoreJob {
             );
         }
         let mut cursor = Cursor { pending: Vec::new(), next: Some(0) };
-        let (mut summary, mut manifest_count) = (RestoreSummary::default(), 1);
+        let (mut comparison, mut manifest_count) = (Comparison::default(), 1);
         while cursor.next.is_some() || !cursor.pending.is_empty() {
-            let changes = match self.compare_next_rows(&reader, &mut cursor).await {
+            let changes = match self.compare_next_rows(&reader, &mut cursor, committed).await {
                 Err(error) if !is_transient(&error) && manifest_count < MAX_MANIFEST_COUNT => {
                     record_probe("admin.restore_rereads_head");
                     (reader, manifest_count) =
@@ -76,16 +119,31 @@ impl RestoreJob {
             };
             manifest_count = 1;
             for (current, change) in cursor.pending.drain(..changes.len()).zip(changes) {
-                summary.add_change(current.get_key().bytes, &change, &self.options);
-                if let (Some(builder), Some(record)) = (&mut builder, change.record) {
+                let key = current.get_key();
+                if committed.is_none() {
+                    comparison.summary.add_change(key.bytes, &change, &self.options);
+                }
+                let Some(record) = change.record else { continue };
+                let outcome = if record.get_kind().is_value() {
+                    KeyOutcome::Restored
+                } else {
+                    KeyOutcome::Removed
+                };
+                comparison.changes.push((key.position, outcome));
+                if let Some(report_key) = committed.and(self.options.report_key) {
+                    report_key(KeyOutcome::Concurrent, key.bytes);
+                }
+                if let Some(builder) =
+                    builder.as_mut().filter(|_| !self.early_writes.contains(&key.position))
+                {
                     builder.add_restored_record(record.view()).await?;
                 }
             }
         }
-        match builder {
-            Some(builder) => Ok((summary, Some(builder.finish().await?.0))),
-            None => Ok((summary, None)),
+        if let Some(builder) = builder {
+            comparison.request = Some(builder.finish().await?.0);
         }
+        Ok(comparison)
     }
 
     async fn open_reader(
@@ -117,6 +175,7 @@ impl RestoreJob {
         &self,
         reader: &BarrierReader,
         cursor: &mut Cursor,
+        committed: Option<&Comparison>,
     ) -> Result<Vec<RowChange>, EngineError> {
         if let Some(position) = cursor.next.filter(|_| cursor.pending.is_empty()) {
             let scan =
@@ -124,7 +183,8 @@ impl RestoreJob {
             (cursor.pending, cursor.next) = retry_read(scan).await?;
             cursor.pending.retain(|record| {
                 record.get_key().bytes.starts_with(&self.options.prefix)
-                    && !self.early_writes.contains(&record.get_position())
+                    && committed
+                        .is_none_or(|each| each.find_outcome(record.get_position()).is_some())
             });
         }
         retry_read(|| async { Ok(self.compare_first_rows(reader, &cursor.pending).await?) }).await

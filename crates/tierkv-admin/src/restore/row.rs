@@ -72,6 +72,7 @@ impl<'a> RowVersions<'a> {
             Some(old.copy_value(old.get_key(), Expiry { key_ms, ..Expiry::NEVER }))
         } else {
             Some(replace_elements(old, &elements, key_ms)?)
+                .filter(|record| record.view() != self.current)
         })
     }
 

@@ -177,6 +177,15 @@ impl Namespace {
         Ok(verifier)
     }
 
+    /// The caller holds `replacement_lock`. An earlier holder that was fenced has not resumed the fills.
+    pub(crate) fn suspend_fills(&self) -> Result<(), EngineError> {
+        if self.index.are_fills_suspended() {
+            return Err(EngineError::Fenced);
+        }
+        self.index.suspend_fills();
+        Ok(())
+    }
+
     /// Only fencing may cancel the call.
     async fn publish_run(
         &self,
@@ -185,7 +194,7 @@ impl Namespace {
     ) -> Result<(), EngineError> {
         let _guard = self.ingests.replacement_lock.lock().await;
         // From here on, the row index gains only written rows, and those win over the run.
-        self.index.suspend_fills();
+        self.suspend_fills()?;
         let rows = self.rows.clone();
         let removal = self.engine.env.spawn(TaskClass::Background, async move {
             if !is_bug_planted("ingest_keeps_cached_rows") {

@@ -53,7 +53,7 @@ pub enum IngestError {
     SnapshotCleared,
     #[error(
         "deletes since the snapshot may be unrecorded, because of a repair, a migration, a new ledger key or \
-         ledger_retention; to accept that, export the snapshot and import it with --accept-lost-deletes"
+         ledger_retention; to accept that, export and import it, both with --accept-lost-deletes"
     )]
     SnapshotBelowFloor,
     #[error(

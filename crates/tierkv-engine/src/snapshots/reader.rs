@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tierkv_format::ledger::{EntryKey, LedgerEntry};
+use tierkv_format::ledger::{EntryKey, LedgerEntry, LedgerInfo, LedgerKey};
 use tierkv_format::{Barrier, DroppedPrefix, Manifest, NamespaceId};
 use tierkv_runtime::instrument::is_bug_planted;
 use tierkv_tree::TreeContext;
@@ -65,6 +65,15 @@ impl BarrierReader {
         let changes =
             StoredSnapshot { tree: head.tree.select_changes(&barrier, last_batch), ..head };
         Some(Self { barrier, manifest, snapshot, changes })
+    }
+
+    /// Returns whether each ERASE since the snapshot has an entry under `ledger_key`.
+    pub fn has_complete_ledger(&self, ledger_key: &LedgerKey) -> bool {
+        let is_usable = |ledger: &LedgerInfo| {
+            ledger.floor_ms.is_some() && ledger.key_fingerprint == ledger_key.get_fingerprint()
+        };
+        self.manifest.ledger.as_ref().is_some_and(is_usable)
+            && self.manifest.get_floor_batch() <= self.barrier.batch
     }
 
     /// Returns the drops that follow the snapshot.

@@ -260,8 +260,8 @@ impl Transaction<'_> {
         self.add_entry(key, Deletion::Key);
     }
 
-    /// An ingest's builder has not seen this deletion, so a record of `key` must hide the ingested row.
-    fn write_above_barrier(&mut self, key: Key<'_>) {
+    /// An ingest's builder has not seen this command, so a record of `key` must hide the ingested row.
+    pub fn write_above_barrier(&mut self, key: Key<'_>) {
         if self.deletions.ledger.has_barrier() && !is_bug_planted("no_record_above_barrier") {
             self.rewrite_record(key);
         }

@@ -92,6 +92,9 @@ pub struct ExportArgs {
     /// Export only the keys that start with this text
     #[arg(long, value_parser = create_prefix_parser())]
     prefix: Option<Prefix>,
+    /// Export the snapshot although erasures since then may be unrecorded, so that it may hold erased keys
+    #[arg(long, requires = "snapshot")]
+    accept_lost_deletes: bool,
     /// The ledger key, if the cluster keeps it outside the bucket
     #[arg(long, value_name = "FILE")]
     ledger_key_file: Option<PathBuf>,
@@ -164,8 +167,11 @@ pub async fn run_export(args: ExportArgs) -> Result<()> {
         }
         None => ExportOutput::Directory(args.output),
     };
-    let options =
-        ExportOptions { snapshot_id: args.snapshot, prefix: args.prefix.unwrap_or_default() };
+    let options = ExportOptions {
+        snapshot_id: args.snapshot,
+        prefix: args.prefix.unwrap_or_default(),
+        accepts_lost_deletes: args.accept_lost_deletes,
+    };
     let ledger_key = args.ledger_key_file.as_deref().map(read_ledger_key).transpose()?;
     let mut progress = None;
     let report_progress = move |count: u16| {

@@ -59,12 +59,16 @@ fn print_summary(summary: &RestoreSummary, is_applied: bool) -> Result<()> {
     })?;
     for (outcome, text) in [
         (
+            KeyOutcome::Concurrent,
+            "were written during the restore, and are NOT restored. Pause their writers and repeat it.",
+        ),
+        (
             KeyOutcome::Deleted,
             "were deleted or erased, in whole or in part. That data stays absent.",
         ),
         (
             KeyOutcome::Absent,
-            "have a shorter TTL, or lost data to a TTL, a trim or `import --replace`. Only --include-absent undoes that.",
+            "have a shorter TTL, or lost data to a TTL, a trim or a replacement of the whole value. Only --include-absent undoes that.",
         ),
         (
             KeyOutcome::Rewritten,

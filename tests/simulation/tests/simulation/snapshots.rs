@@ -146,6 +146,45 @@ fn flushall_keeps_an_earlier_snapshot_and_is_not_undone() {
     check_rule("merge_clears_snapshot", parameters, flush_between_snapshots);
 }
 
+async fn export_after_erase_and_flushall(world: Arc<World>) {
+    let (mut client, tool) = start_cluster(&world).await;
+    run_commands(&mut client, "SET a 1").await;
+    let id = tool.create_snapshot().await.unwrap();
+    run_commands(&mut client, "ERASE a; FLUSHALL").await;
+    assert_eq!(tool.export_snapshot(id, "").await.unwrap().key_count, 0);
+    run_commands(&mut client, "TIERKV INGEST RAISEFLOOR 0").await;
+    assert!(tool.export_snapshot(id, "").await.is_err());
+}
+
+#[test]
+fn export_omits_an_erased_key_or_is_refused() {
+    let mut parameters = Parameters::new(1);
+    parameters.node.server.allow_flush = true;
+    check_scenario(parameters, export_after_erase_and_flushall);
+}
+
+async fn write_during_restore(world: Arc<World>) {
+    let (mut client, tool) = start_cluster(&world).await;
+    run_commands(&mut client, "HSET a f 1; HSET b f 1").await;
+    let options =
+        RestoreOptions { snapshot_id: tool.create_snapshot().await.unwrap(), ..Default::default() };
+    run_commands(&mut client, "HSET a f 2; HSET b f 2").await;
+    let write = async {
+        tool.has_begun.cancelled().await;
+        run_commands(&mut client, "HINCRBY a count 1").await
+    };
+    let summary = tokio::join!(biased; tool.admin.apply_restore(&options, &tool), write).0.unwrap();
+    assert_eq!(
+        [KeyOutcome::Restored, KeyOutcome::Concurrent].map(|each| summary.get_key_count(each)),
+        [1, 1]
+    );
+}
+
+#[test]
+fn key_that_a_concurrent_write_keeps_is_not_counted_as_restored() {
+    check_scenario(Parameters::new(1), write_during_restore);
+}
+
 async fn erase_keys_of_snapshots(world: Arc<World>) {
     let ((_, tool), mut markers) = (start_cluster(&world).await, MarkerClient::new(&world));
     for removal in Removal::ALL {
