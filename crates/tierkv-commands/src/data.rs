@@ -124,6 +124,13 @@ impl WriteContext<'_> {
         self.load_key(self.arguments.get(1))
     }
 
+    /// Call it where a write has no effect on `old`. On an absent key, it has no result to keep.
+    fn keep_value(&mut self, key: &[u8], old: &OldValue) {
+        if old.is_present() {
+            self.keyspace.record_unchanged_write(key);
+        }
+    }
+
     fn delete_key(&mut self) {
         self.keyspace.delete(self.arguments.get(1));
     }
@@ -177,6 +184,8 @@ impl WriteContext<'_> {
             if old.is_present() && self.keyspace.allows_collections() {
                 self.keyspace.record_edit(self.arguments.get(1), Some(editor));
             }
+        } else {
+            self.keep_value(self.arguments.get(1), old);
         }
         Ok(())
     }

@@ -68,6 +68,10 @@ pub trait Keyspace {
     /// so that a log need not hold the whole value.
     fn record_edit(&mut self, _key: &[u8], _editor: Option<&dyn Editor>) {}
 
+    /// Says that the command stores nothing because the existing `key` already has its result. It must
+    /// still win over a concurrent import or restore.
+    fn record_unchanged_write(&mut self, _key: &[u8]) {}
+
     /// Deletes the key, which may be absent. This implies [`Self::record_key_deletion`].
     fn delete(&mut self, key: &[u8]);
 

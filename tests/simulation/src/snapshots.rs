@@ -41,6 +41,8 @@ const CASES: &[[&str; 7]] = &[
     ["HSET a 1 b 1", "HSET a 2; HPEXPIRE 1 FIELDS 1 b", "", "HGETALL", "a 1 b 1", "a 2", "a 1"],
     ["HSET a 1 b 1", "HSET a 2", "HDEL b", "HGETALL", "a 1 b 1", "a 2", "a 1|a 2"],
     ["SADD a", "SADD b", "SADD b", "SISMEMBER b", "a", "1", "1"],
+    ["ZADD 1 a", "ZADD 2 a", "ZADD 2 a", "ZSCORE a", "a", "2", "2"],
+    ["SET 1", "SETBIT 6 1", "SETBIT 6 1", "GET", "1", "3", "3"],
     ["SADD a b", "SREM a b; SADD a c", "", "SMISMEMBER a b c", "a b", "1 0 1", "1 0 0"],
     [
         "ZADD 1 a 2 b 3 c",

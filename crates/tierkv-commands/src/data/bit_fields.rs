@@ -193,5 +193,5 @@ pub(crate) fn update_fields(
         }
         writer.write_integer(if action == Action::Set { old_number } else { new_number } as i64);
     }
-    context.edit_string(&old, &mut editor)
+    if length == 0 { Ok(()) } else { context.edit_string(&old, &mut editor) }
 }

@@ -197,6 +197,7 @@ impl WriteContext<'_> {
         editor: &CollectionEditor<'_>,
     ) -> CommandResult {
         if !editor.has_changes() {
+            self.keep_value(target.key, &target.old);
             return Ok(());
         }
         let Target { key, kind, ref old, .. } = *target;

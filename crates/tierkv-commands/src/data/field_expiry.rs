@@ -5,7 +5,7 @@ use tierkv_format::hash::{HashEditor, HashEntry, HashView};
 
 use super::options::{ExpireConditions, ExpiryOption, SetOptions};
 use super::time::{ABSENT, NO_EXPIRY, TimeFormat};
-use super::{OldValue, WriteContext, get_hash};
+use super::{OldValue, WriteContext, get_hash, hash_reads};
 use crate::arguments::Arguments;
 use crate::error::{CommandError, CommandResult};
 use crate::number::parse_integer_argument;
@@ -48,7 +48,7 @@ fn apply_expiry_time(
 
 /// Replies with an array, for which `update` writes one element per field. `update` returns the
 /// field's new entry, and may change only its expiry time or delete it. If `is_deleting`, each field
-/// that is absent afterwards counts as deleted.
+/// that is absent afterwards counts as deleted. Otherwise the command counts as a write of the key.
 fn update_fields<'a>(
     context: &mut WriteContext<'_>,
     old: &'a OldValue,
@@ -73,6 +73,8 @@ fn update_fields<'a>(
     }
     if is_changed {
         context.update_hash(old, editor)?;
+    } else if !is_deleting {
+        context.keep_value(context.arguments.get(1), old);
     }
     context.record_field_deletions(deleted_fields);
     Ok(())
@@ -177,14 +179,14 @@ pub(crate) fn get_values_and_set_expiry(
     let (options, fields) = parse_options_and_fields(context, 1)?;
     let (old, now_ms) = (context.load_old_value()?, context.now_ms);
     old.get_hash()?;
+    if options.expiry == ExpiryOption::Unspecified {
+        return hash_reads::get_values(old.view(), fields, writer);
+    }
     let expiry_ms = context.parse_expiry_option(options.expiry, 0)?;
     let is_deleting = context.is_elapsed(expiry_ms);
     update_fields(context, &old, fields, is_deleting, writer, |entry, writer| {
         writer.write_optional_bulk(entry.map(|entry| entry.value));
-        match options.expiry {
-            ExpiryOption::Unspecified => entry,
-            _ => apply_expiry_time(entry?, expiry_ms, now_ms),
-        }
+        apply_expiry_time(entry?, expiry_ms, now_ms)
     })
 }
 

@@ -55,6 +55,8 @@ fn raise_registers(
     let is_changed = !old.is_present() || registers != old_registers;
     if is_changed {
         context.update_string(old, &encode_registers(&registers))?;
+    } else {
+        context.keep_value(context.arguments.get(1), old);
     }
     Ok(is_changed)
 }

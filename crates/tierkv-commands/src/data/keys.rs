@@ -98,6 +98,8 @@ fn replace_expiry_time(
         context.update_expiry(record, expiry_ms);
     } else if !old.is_present() && context.is_elapsed(expiry_ms) {
         context.delete_absent_key();
+    } else {
+        context.keep_value(context.arguments.get(1), &old);
     }
     writer.write_integer(record.is_some().into());
     Ok(())

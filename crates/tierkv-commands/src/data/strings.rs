@@ -177,6 +177,8 @@ pub(crate) fn get_value_and_set_expiry(
         context.update_expiry(record, expiry_ms);
     } else if context.is_elapsed(expiry_ms) {
         context.delete_absent_key();
+    } else if options.expiry == ExpiryOption::Persist {
+        context.keep_value(context.arguments.get(1), &old);
     }
     Ok(())
 }

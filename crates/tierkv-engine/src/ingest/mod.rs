@@ -5,6 +5,7 @@ mod builder;
 mod commit;
 mod lifecycle;
 mod recent_batches;
+mod unchanged_writes;
 
 pub use builder::{BuildSummary, IngestBuilder, IngestTarget, limit_uploads};
 pub use commit::{CommitProgress, CommitRequest};

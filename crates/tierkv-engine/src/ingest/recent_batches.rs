@@ -11,6 +11,7 @@ use tierkv_format::{NamespaceId, Position};
 use tokio::time::Instant;
 
 use super::IngestError;
+use super::unchanged_writes::UnchangedWrites;
 use crate::namespace::Namespace;
 
 const MAX_BYTES: usize = 16 << 20;
@@ -63,12 +64,19 @@ pub(crate) struct RecentBatches {
     pub start_time: Instant,
     limit_bytes: usize,
     state: Mutex<State>,
+    unchanged_writes: UnchangedWrites,
 }
 
 impl RecentBatches {
     pub fn new(memtable_memory_bytes: usize) -> Self {
         let limit_bytes = MAX_BYTES.min(memtable_memory_bytes / MEMTABLE_DIVISOR);
-        Self { start_time: Instant::now(), limit_bytes, state: Mutex::default() }
+        let unchanged_writes = UnchangedWrites::new(limit_bytes);
+        Self { start_time: Instant::now(), limit_bytes, state: Mutex::default(), unchanged_writes }
+    }
+
+    /// Call it under the write lock of the key's namespace.
+    pub fn add_unchanged_write(&self, position: Position, expiry_ms: Option<u64>) {
+        self.unchanged_writes.add_write(self.start_time.elapsed(), position, expiry_ms);
     }
 
     /// Call it before the replies of batch `number` are released.
@@ -134,6 +142,7 @@ impl Namespace {
             since_uptime,
             ingest.barrier_batch,
             VisibleBatch::list_data_positions,
+            |(position, _)| position,
         )
     }
 
@@ -144,7 +153,12 @@ impl Namespace {
         since_uptime: Duration,
         last_batch: u64,
     ) -> Result<Vec<(Position, Option<u64>)>, IngestError> {
-        self.collect_recent_items(since_uptime, last_batch, VisibleBatch::list_client_writes)
+        self.collect_recent_items(
+            since_uptime,
+            last_batch,
+            VisibleBatch::list_client_writes,
+            |write| write,
+        )
     }
 
     fn collect_recent_items<T>(
@@ -152,14 +166,21 @@ impl Namespace {
         since_uptime: Duration,
         last_batch: u64,
         list_items: fn(&VisibleBatch) -> Vec<T>,
+        convert_write: fn((Position, Option<u64>)) -> T,
     ) -> Result<Vec<T>, IngestError> {
         let recent_batches = &self.engine.recent_batches;
-        let since_time = recent_batches.start_time + since_uptime.min(self.get_uptime());
+        let since_uptime = since_uptime.min(self.get_uptime());
+        let since_time = recent_batches.start_time + since_uptime;
         if self.ingests.takeover_time >= Some(since_time) {
             return Err(IngestError::UnknownWrites("the namespace has moved to another node"));
         }
-        (recent_batches.collect_items(self.id, since_time, last_batch, list_items))
-            .ok_or(IngestError::UnknownWrites("the node has taken too many writes"))
+        let positions = self.engine.get_cluster_record().get_slot_map().get_positions(self.id);
+        let (mut items, unchanged_writes) = (recent_batches
+            .collect_items(self.id, since_time, last_batch, list_items))
+        .zip(recent_batches.unchanged_writes.list_writes(positions, since_uptime))
+        .ok_or(IngestError::UnknownWrites("the node has taken too many writes"))?;
+        items.extend(unchanged_writes.into_iter().map(convert_write));
+        Ok(items)
     }
 }
 

@@ -225,6 +225,10 @@ impl Ledger {
         self.barrier_count.load(Ordering::SeqCst) > 0
     }
 
+    pub fn remember_unchanged_write(&self, position: Position, expiry_ms: Option<u64>) {
+        self.engine.recent_batches.add_unchanged_write(position, expiry_ms);
+    }
+
     /// Call it before the flush that precedes the barrier.
     pub fn add_barrier(&self) {
         self.barrier_count.fetch_add(1, Ordering::SeqCst);

@@ -260,8 +260,22 @@ impl Transaction<'_> {
         self.add_entry(key, Deletion::Key);
     }
 
-    /// An ingest's builder has not seen this command, so a record of `key` must hide the ingested row.
-    pub fn write_above_barrier(&mut self, key: Key<'_>) {
+    /// Counts a command as a write of `key`, which already has the command's result (I1, I7, L9).
+    /// Without an import or a restore, that needs no commit.
+    pub fn record_unchanged_write(&mut self, key: Key<'_>) {
+        let ledger = self.deletions.ledger;
+        if is_bug_planted("unchanged_write_is_ignored") || self.has_written_key(key) {
+            return;
+        }
+        if ledger.has_barrier() || ledger.is_tracking_writes() {
+            self.rewrite_record(key);
+        } else if let Some(record) = self.peek_record(key) {
+            ledger.remember_unchanged_write(key.position, record.get_expiry().get_earliest_ms());
+        }
+    }
+
+    /// An ingest's builder has not seen this deletion, so a record of `key` must hide the ingested row.
+    fn write_above_barrier(&mut self, key: Key<'_>) {
         if self.deletions.ledger.has_barrier() && !is_bug_planted("no_record_above_barrier") {
             self.rewrite_record(key);
         }

@@ -380,10 +380,17 @@ impl<'a> Transaction<'a> {
 
     /// Writes the record that the transaction read of `key`, unless it has written another.
     pub(super) fn rewrite_record(&mut self, key: Key<'_>) {
-        if let Some(version) = self.find_version(key).map(|index| &self.versions[index])
-            && !version.is_written
-        {
-            self.add_write(version.content.view().to_record());
+        let Some(index) = self.find_version(key).filter(|index| !self.versions[*index].is_written)
+        else {
+            return;
+        };
+        let record = self.versions[index].content.view().to_record();
+        if record.get_kind().is_value() {
+            // The log gets an empty edit instead of a long row.
+            self.set_version(Content::Record(record), true);
+            self.record_edit(key, None);
+        } else {
+            self.add_write(record);
         }
     }
 

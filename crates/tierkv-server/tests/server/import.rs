@@ -413,6 +413,46 @@ async fn row_of_a_tracked_import_changes_no_data_of_a_key_that_was_written_since
 }
 
 #[tokio::test(start_paused = true)]
+async fn write_without_a_change_wins_over_an_import_that_has_started() {
+    let long_member = format!("SADD K a {}", "b".repeat(1000));
+    // The setup, a command without a change, and whether that counts as a write.
+    let cases = [
+        ("SADD K a", "SADD K a", true),
+        (&long_member, "SADD K a", true),
+        ("ZADD K 1 a", "ZADD K 1 a", true),
+        ("ZADD K 1 a", "ZREMRANGEBYSCORE K 2 3", true),
+        ("PFADD K a", "PFADD K a", true),
+        ("PFADD K a", "PFMERGE K K", true),
+        ("SETBIT K 1 1", "SETBIT K 1 1", true),
+        ("SETBIT K 1 1", "BITFIELD K SET u1 1 1", true),
+        ("SET K 1", "PERSIST K", true),
+        ("SET K 1", "GETEX K PERSIST", true),
+        ("HSET K a 1", "HPERSIST K FIELDS 1 a", true),
+        ("HSET K a 1", "HGETEX K FIELDS 1 a", false),
+        ("SET K 1", "BITFIELD K GET u1 1", false),
+        ("SET K 1", "SETNX K 1", false),
+        ("EXISTS K", "LTRIM K 0 1", false),
+    ];
+    let node = start_single_node(ServerConfig::default()).await;
+    let mut client = node.connect();
+    for (job_id, (setup, command, is_write)) in (1..).zip(cases) {
+        let [early, late] = ["early", "late"].map(|name| format!("{name}{job_id}"));
+        for key in [&early, &late] {
+            client.call(&setup.replace(" K", &format!(" {key}"))).await;
+        }
+        let start_us = read_uptime_us(&mut client).await;
+        client.call(&command.replace(" K", &format!(" {early}"))).await;
+        send_to_all_namespaces(&node, &mut client, "TRACK", &format!("{job_id} {start_us}")).await;
+        client.call(&command.replace(" K", &format!(" {late}"))).await;
+        for key in [early, late] {
+            let reply = client.call(&format!("IMPORT {key} 0 JOB {job_id} STRING 2")).await;
+            assert_eq!(reply.starts_with(":-4"), is_write, "{command} of {key}: {reply}");
+        }
+        send_to_all_namespaces(&node, &mut client, "UNTRACK", &job_id.to_string()).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn row_of_a_tracked_import_restores_no_field_that_was_rewritten_and_has_expired() {
     // The commands before and after the expiry. `K` stands for the key.
     let cases: [(&[&str], &str); 6] = [

@@ -14,6 +14,7 @@ use tierkv_simulation::world::World;
 use tierkv_simulation::{run_random_scenario, run_scenario};
 use tokio::time::sleep;
 
+use crate::snapshots::{assert_values, run_commands, start_cluster};
 use crate::stage::{SECOND, check_rule, create_churn_parameters, expect_success, list_string_keys};
 
 /// Keeps an ingest into an empty namespace open through a delete, merges and orphan scans. After
@@ -76,4 +77,23 @@ fn seeds_pass_with_ingests_and_reach_their_rare_paths() {
         missing_probes.retain(|name| !report.probe_counts.contains_key(*name));
     }
     assert!(missing_probes.is_empty(), "no seed reached {missing_probes:?}");
+}
+
+async fn write_unchanged_values(world: Arc<World>) {
+    let (mut client, _) = start_cluster(&world).await;
+    run_commands(&mut client, "SADD a x; PFADD b x; SET c 1").await;
+    let mut ingest = IngestClient::new(&world);
+    let (target, _) = ingest.begin_ingest(0, 0, 1, 0).await.unwrap();
+    let request = ingest.build_run(target, &["a", "b", "c"].map(String::from)).await.unwrap();
+    run_commands(&mut client, "SADD a x; PFADD b x; SETNX c 2").await;
+    assert!(ingest.commit_ingest(0, 0, request).await);
+    for command in ["SISMEMBER a x", "PFCOUNT b"] {
+        assert_eq!(run_commands(&mut client, command).await, Reply::Integer(1));
+    }
+    assert_values(&mut client, &[("c", Some("500"))]).await;
+}
+
+#[test]
+fn write_without_a_change_wins_over_an_open_ingest() {
+    check_rule("unchanged_write_is_ignored", create_churn_parameters(1), write_unchanged_values);
 }

@@ -87,6 +87,7 @@ fn restore_undoes_overwrites_and_inserts_and_revives_nothing() {
         "restore_adds_absent_key",
         "restore_adds_absent_element",
         "restore_postpones_expiry",
+        "unchanged_write_is_ignored",
     ] {
         check_rule(bug, parameters.clone(), run_rounds_without_faults);
     }

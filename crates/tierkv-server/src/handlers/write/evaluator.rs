@@ -74,18 +74,6 @@ pub(super) fn run_data_command(
     let policy =
         command.is_move().then(|| keyspace.transaction.set_block_policy(BlockPolicy::Refuse));
     execute(command, arguments, keyspace, writer);
-    // These store nothing if the row already has their data, which an ingested row may lack (I1).
-    if matches!(
-        command.id,
-        CommandId::SAdd
-            | CommandId::ZAdd
-            | CommandId::PfAdd
-            | CommandId::PfMerge
-            | CommandId::SetBit
-            | CommandId::BitField
-    ) {
-        keyspace.transaction.write_above_barrier(keyspace.hasher.hash_key(arguments.get(1)));
-    }
     if let Some(policy) = policy {
         keyspace.transaction.set_block_policy(policy);
     }

@@ -109,6 +109,10 @@ impl Keyspace for TransactionKeyspace<'_, '_> {
         self.transaction.record_edit(self.hash_key(key), editor);
     }
 
+    fn record_unchanged_write(&mut self, key: &[u8]) {
+        self.transaction.record_unchanged_write(self.hash_key(key));
+    }
+
     fn delete(&mut self, key: &[u8]) {
         self.transaction.delete(self.hash_key(key));
     }
