@@ -52,7 +52,9 @@ impl Cluster {
             &env,
             &backend.create_store(&env),
             namespace_count,
-            tierkv_format::FeatureSet::STABLE,
+            tierkv_format::FeatureSet::STABLE.union(tierkv_format::FeatureSet::from_features(&[
+                tierkv_format::Feature::PrefixDrops,
+            ])),
         )
         .await
         .unwrap();
