@@ -15,6 +15,8 @@ const ROUTE_GRACE_PERIOD: Duration = Duration::from_millis(300);
 const RESPONSE_GRACE_PERIOD: Duration = Duration::from_millis(130);
 /// The same past `CLIENT READTIMEOUT`. Two round trips are added to both.
 const CLIENT_GRACE_PERIOD: Duration = Duration::from_millis(9);
+/// Attempts that find no owner belong to one period unless they are this far apart.
+const MAX_RETRY_GAP: Duration = Duration::from_millis(500);
 const MIN_BACKOFF: Duration = Duration::from_millis(1);
 pub(super) const MAX_BACKOFF: Duration = Duration::from_millis(10);
 
@@ -33,8 +35,20 @@ impl<T> Pipeline<T> {
     /// Returns the time from which the timeouts of the unfinished command `number` run.
     pub fn get_start_time(&self, number: CommandNumber) -> Instant {
         let command = self.get_command(number);
-        let resume_time = self.slots[&command.slot].resume_time;
-        resume_time.map_or(command.admission_time, |time| time.max(command.admission_time))
+        let slot = &self.slots[&command.slot];
+        let Some(mut time) = slot.resume_time else { return command.admission_time };
+        // A wait for credit does not restore the time that passed without an owner.
+        if slot.is_resumed_by_credit
+            && let Some(period) = &self.unrouted_period
+        {
+            time -= period.end.min(time) - period.start.max(command.admission_time);
+        }
+        time.max(command.admission_time)
+    }
+
+    pub(super) fn extend_unrouted_period(&mut self, now: Instant) {
+        let period = self.unrouted_period.take().filter(|period| now < period.end + MAX_RETRY_GAP);
+        self.unrouted_period = Some(period.map_or(now, |period| period.start)..now);
     }
 
     /// Returns the deadline of a plain read, without `CLIENT READTIMEOUT`.

@@ -18,6 +18,7 @@ mod outcome;
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use hashbrown::HashMap;
@@ -54,6 +55,7 @@ struct Slot {
     retry_time: Option<Instant>,
     /// When its commands last stopped waiting for a write of the slot, or for credit (F7).
     resume_time: Option<Instant>,
+    is_resumed_by_credit: bool,
 }
 
 struct Stream {
@@ -107,6 +109,8 @@ pub(crate) struct Pipeline<T> {
     retry_time: Option<Instant>,
     /// The latest pass left a command without an owner.
     has_unrouted_command: bool,
+    /// The latest period in which some command had no owner.
+    unrouted_period: Option<Range<Instant>>,
     /// When a command last failed because no owner answered it.
     route_failure_time: Option<Instant>,
     /// By slot, the unanswered write that found no owner (F6).
@@ -132,6 +136,7 @@ impl<T> Default for Pipeline<T> {
             needs_pass: false,
             retry_time: None,
             has_unrouted_command: false,
+            unrouted_period: None,
             route_failure_time: None,
             failed_writes: BTreeMap::new(),
             credit: Credit::default(),
@@ -278,6 +283,9 @@ impl<T> Pipeline<T> {
         } else if refusal.needs_backoff() {
             slot.start_backoff(now);
         }
+        if refusal.is_unrouted() {
+            self.extend_unrouted_period(now);
+        }
         self.add_waiting(number);
         self.needs_pass = true;
         if number < self.first_unfinished_number {
@@ -306,7 +314,7 @@ impl<T> Pipeline<T> {
         self.leave_slot(number, |slot| {
             slot.sent_count -= 1;
             if access.is_write() {
-                slot.resume_time = Some(now);
+                (slot.resume_time, slot.is_resumed_by_credit) = (Some(now), false);
                 slot.applied_number = slot.applied_number.max(if may_apply { number } else { 0 });
             }
         });

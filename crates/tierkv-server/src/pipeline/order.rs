@@ -219,7 +219,9 @@ impl<T> Pipeline<T> {
             command.refusal = Some(Refusal::NoCredit { reply_bytes: command.credit_bytes });
         } else if matches!(command.refusal, Some(Refusal::NoCredit { .. } | Refusal::Expired)) {
             let slot = self.slots.get_mut(&command.slot).expect(SLOT_INVARIANT);
-            slot.resume_time = slot.resume_time.max(Some(progress_time));
+            if slot.resume_time < Some(progress_time) {
+                (slot.resume_time, slot.is_resumed_by_credit) = (Some(progress_time), true);
+            }
         }
         credit_bytes
     }
@@ -243,6 +245,9 @@ impl<T> Pipeline<T> {
         let (command, now) = (self.get_command_mut(number), environment.get_time());
         command.refusal = Some(refusal);
         let slot = command.slot;
+        if refusal.is_unrouted() {
+            self.extend_unrouted_period(now);
+        }
         if let Some(failure) = self.find_timeout(number, environment.get_read_timeout(), now) {
             return Err(failure);
         }

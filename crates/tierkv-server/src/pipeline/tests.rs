@@ -268,3 +268,22 @@ fn write_that_finds_no_owner_fails_the_later_writes_until_its_reply() {
     run.finish_commands();
     assert_eq!(run.logs[0], [2]);
 }
+
+#[test]
+fn wait_for_credit_does_not_restore_the_time_without_an_owner() {
+    for unrouted_ms in [0, 1000] {
+        let mut run = Run::new(0, 0.0, 1 << 20);
+        run.add_command(0, Access::PlainRead);
+        let mut refuse_after = |delay_ms, refusal| {
+            run.pipeline.dispatch_commands(&mut run.node);
+            run.pipeline.take_batch().expect("the read was sent");
+            run.pipeline.refuse_command(0, refusal, run.node.now);
+            run.node.now += Duration::from_millis(delay_ms);
+        };
+        (0..=unrouted_ms / 10).for_each(|_| refuse_after(10, Refusal::NoOwner { epoch: 1 }));
+        refuse_after(200, Refusal::NoCredit { reply_bytes: 1024 });
+        run.pipeline.dispatch_commands(&mut run.node);
+        let elapsed = run.node.now - run.pipeline.get_start_time(0);
+        assert_eq!(elapsed, Duration::from_millis(unrouted_ms));
+    }
+}
