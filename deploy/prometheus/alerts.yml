@@ -286,6 +286,20 @@ groups:
             Clients of {{ $labels.instance }} close connections with unanswered
             writes, so their retries can apply twice. The node's log names them.
             Use client timeouts of 5 s or more, or ONCE.
+      - alert: TierkvAuditLinesLost
+        expr: >-
+          increase(tierkv_audit_lost_lines_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            The audit log of {{ $labels.instance }} lacks lines, because its file is unwritable, slow or too large.
+      - alert: TierkvRefusalFlood
+        expr: >-
+          increase(tierkv_audit_suppressed_lines_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            {{ $labels.instance }} refuses so many commands or logins that its audit log only counts them.
       - alert: TierkvAuthenticationFailures
         expr: >-
           rate(tierkv_server_authentication_failures_total[5m]) > 1

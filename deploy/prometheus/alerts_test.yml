@@ -183,3 +183,18 @@ tests:
         exp_samples:
           - {labels: '{alertname="TierkvCachedReadsSlow", instance="unhealthy"}', value: 1}
           - {labels: '{alertname="TierkvNodeDegraded", instance="stalled"}', value: 1}
+  - name: gaps in the audit log alert
+    interval: 1m
+    input_series:
+      - series: tierkv_audit_lost_lines_total{job="tierkv", instance="unhealthy"}
+        values: 0x10 1x20
+      - series: tierkv_audit_lost_lines_total{job="tierkv", instance="healthy"}
+        values: 0x30
+      - series: tierkv_audit_suppressed_lines_total{job="tierkv", instance="unhealthy"}
+        values: 0+100x30
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="TierkvAuditLinesLost", instance="unhealthy"}', value: 1}
+          - {labels: '{alertname="TierkvRefusalFlood", instance="unhealthy"}', value: 1}

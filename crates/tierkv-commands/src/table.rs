@@ -238,6 +238,7 @@ define_commands! {
         Command      "command"      -1, Server, Connection, None,  0;
     }
     "server" {
+        Acl          "acl"          -2, Server, Connection, None,  0;
         Config       "config"       -2, Server, Connection, None,  0;
         Info         "info"         -1, Server, Connection, None,  0;
         SlowLog      "slowlog"      -2, Server, Admin,      None,  0;

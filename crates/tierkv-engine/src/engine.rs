@@ -199,7 +199,7 @@ impl Engine {
 
     /// Returns whether `key` starts with one of `erase_prefixes`.
     #[inline]
-    pub(crate) fn has_erase_prefix(&self, key: &[u8]) -> bool {
+    pub fn has_erase_prefix(&self, key: &[u8]) -> bool {
         self.revision.has_erase_prefix(key)
     }
 

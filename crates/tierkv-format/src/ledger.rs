@@ -114,6 +114,11 @@ impl LedgerKey {
         (&compute_short_digest(&self.0, b"fingerprint", [])[..]).get_u64_le()
     }
 
+    /// Returns the form that `key` has in the audit log.
+    pub fn compute_audit_digest(&self, key: &[u8]) -> [u8; 16] {
+        compute_short_digest(&self.0, b"audit", [key])
+    }
+
     pub fn compute_entry_key(&self, key: Key<'_>, deletion: Deletion<'_>) -> EntryKey {
         let digest = match deletion {
             Deletion::Field(field) => compute_short_digest(&self.0, b"field", [key.bytes, field]),

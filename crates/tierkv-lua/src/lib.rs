@@ -40,6 +40,9 @@ pub trait Host {
     fn check_access(&self, command: &Command, arguments: Arguments<'_>)
     -> Result<(), &'static str>;
 
+    /// Reports that the script called a command which failed [`Self::check_access`].
+    fn report_refusal(&mut self, _command: &Command, _arguments: Arguments<'_>) {}
+
     /// Runs a command that passed [`Self::check_access`], and returns its work as a number of copied
     /// bytes. `None` ends the script, which cannot catch that.
     fn run_command(

@@ -1,10 +1,11 @@
 //! Server settings.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tierkv_runtime::LiveSetting;
 
-use crate::security::Users;
+use crate::security::{AuditFile, Users};
 
 #[derive(Clone, Debug)]
 pub struct ServerConfig {
@@ -45,6 +46,7 @@ pub struct ServerConfig {
     pub backfill_percent: LiveSetting<usize>,
     pub slowlog_threshold: LiveSetting<Duration>,
     pub users: Users,
+    pub audit_file: Option<Arc<AuditFile>>,
     /// The names and values that `CONFIG GET` reports. They must not hold secrets.
     pub settings: Vec<(String, String)>,
 }
@@ -69,6 +71,7 @@ impl Default for ServerConfig {
             backfill_percent: 6.into(),
             slowlog_threshold: Duration::from_millis(250).into(),
             users: Users::default(),
+            audit_file: None,
             settings: Vec::new(),
         }
     }

@@ -24,7 +24,7 @@ pub use config::ServerConfig;
 pub use link::fuzzing::{check_link_payload, create_link_seeds};
 pub use monitoring::ServerStatistics;
 pub use network::{IoBackend, Listeners, NetworkConfig, NetworkError, RunningNetwork};
-pub use security::{SharedAcceptor, TlsConfig, TlsError, UserRole, Users, UsersError};
+pub use security::{AuditFile, SharedAcceptor, TlsConfig, TlsError, UserRole, Users, UsersError};
 pub use server::Server;
 pub use settings::{ReloadStatistics, SettingsChange};
 pub use worker::{Port, Worker};

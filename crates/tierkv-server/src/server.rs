@@ -31,7 +31,7 @@ use crate::monitoring::{
     KeySampler, ReadHistory, RecentInterval, SlowLog, WorkerMetrics, sample_statistics,
 };
 use crate::scripts::Scripts;
-use crate::security::{GuessLimiter, Users};
+use crate::security::{AuditLog, GuessLimiter, Users};
 use crate::settings::SettingsState;
 use crate::worker::Worker;
 
@@ -54,6 +54,7 @@ pub struct Server {
     pub(crate) config: ServerConfig,
     pub(crate) users: Mutex<Users>,
     pub(crate) guess_limiter: Mutex<GuessLimiter>,
+    pub(crate) audit_log: Option<Arc<AuditLog>>,
     pub(crate) settings: SettingsState,
     pub(crate) scripts: Arc<Scripts>,
     pub(crate) key_hasher: KeyHasher,
@@ -99,9 +100,11 @@ impl Server {
         if config.allow_flush {
             cluster.get_client_support().allow_flush();
         }
+        let audit_log = config.audit_file.take().map(|file| AuditLog::new(file, &engine));
         let server = Arc::new(Self {
             env,
-            scripts: Scripts::new(engine.clone()),
+            scripts: Scripts::new(engine.clone(), audit_log.clone()),
+            audit_log,
             key_hasher: engine.get_cluster_record().get_hasher(),
             guess_limiter: Mutex::new(GuessLimiter::new(engine.get_cluster_record().get_hasher())),
             slot_map: engine.get_cluster_record().get_slot_map(),

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tierkv_runtime::define_statistics;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::security::Users;
+use crate::security::{AuditEvent, OK_OUTCOME, Users};
 use crate::server::Server;
 
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -78,6 +78,10 @@ impl Server {
     }
 
     pub fn report_reload(&self, statistics: ReloadStatistics) {
+        if let Some(log) = &self.audit_log {
+            let event = AuditEvent { action: "reload".into(), ..AuditEvent::default() };
+            log.record_event(event, if statistics.has_failed { "ERR" } else { OK_OUTCOME });
+        }
         *self.settings.reload.lock() = statistics;
     }
 
@@ -89,7 +93,7 @@ impl Server {
         self.client_memory.set_limit_bytes(limit_bytes);
     }
 
-    /// The connections of a user that is removed, or changes in more than its passwords, close at their next
+    /// The connections of a user that is removed, or reduced to the read role, close at their next
     /// command, or after `authentication_timeout`.
     pub fn replace_users(&self, users: Users) {
         self.users.lock().replace_with(users);

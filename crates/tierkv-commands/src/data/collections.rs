@@ -18,6 +18,7 @@ use tierkv_format::{FormatError, RecordKind, RecordRef};
 pub use self::members::MAX_REPEATED_COUNT;
 pub(super) use self::members::parse_random_count;
 pub(crate) use self::operands::parse_key_count;
+pub(crate) use self::scores::reports_old_scores;
 use super::{OldValue, WriteContext};
 use crate::arguments::Arguments;
 use crate::command::Command;

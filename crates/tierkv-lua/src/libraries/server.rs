@@ -112,6 +112,7 @@ fn run_command(lua: Lua<'_>) -> bool {
         Err(error) => return push_error(lua, error),
     };
     if let Err(error) = call.host.check_access(command, arguments) {
+        call.host.report_refusal(command, arguments);
         return push_error(lua, error);
     } else if command.is_write() && !call.allows_writes {
         return push_error(lua, "ERR Write commands are not allowed from read-only scripts.");

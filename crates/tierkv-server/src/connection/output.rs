@@ -32,15 +32,16 @@ impl Output {
         std::mem::take(self).has_unsent_bytes()
     }
 
-    /// Writes once, and returns whether `transport` took any bytes.
+    /// Writes once, without the last `delayed_bytes`, and returns whether `transport` took any bytes.
     #[inline]
     pub fn send_bytes(
         &mut self,
         context: &mut Context<'_>,
         transport: &mut impl Transport,
+        delayed_bytes: usize,
     ) -> io::Result<bool> {
-        let has_progress =
-            !self.queue.is_empty() && self.poll_write(context, transport)?.is_ready();
+        let has_progress = self.queue.get_length() > delayed_bytes
+            && self.poll_write(context, transport, delayed_bytes)?.is_ready();
         self.needs_flush |= has_progress;
         if self.needs_flush && self.queue.is_empty() {
             self.needs_flush = Pin::new(transport.get_stream()).poll_flush(context)?.is_pending();
@@ -53,16 +54,18 @@ impl Output {
         &mut self,
         context: &mut Context<'_>,
         transport: &mut impl Transport,
+        delayed_bytes: usize,
     ) -> Poll<io::Result<()>> {
         if self
             .queue
             .get_unconsumed_buffer()
-            .is_some_and(|buffer| transport.try_send_buffer(buffer))
+            .is_some_and(|buffer| delayed_bytes == 0 && transport.try_send_buffer(buffer))
         {
             return Poll::Ready(Ok(()));
         }
         let stream = Pin::new(transport.get_stream());
-        let byte_count = ready!(stream.poll_write(context, self.queue.get_bytes()))?;
+        let bytes = &self.queue.get_bytes()[..self.queue.get_length() - delayed_bytes];
+        let byte_count = ready!(stream.poll_write(context, bytes))?;
         self.queue.consume(byte_count);
         Poll::Ready(if byte_count > 0 { Ok(()) } else { Err(io::ErrorKind::WriteZero.into()) })
     }

@@ -23,7 +23,22 @@ const COMPATIBILITY_SETTINGS: [(&str, &str); 5] = [
     ("save", ""),
 ];
 
+/// The limits of `CONFIG SET`.
+const MAX_ARGUMENT_COUNT: usize = 128;
+const MAX_ARGUMENT_BYTES: usize = 64;
 const DRAIN_RETRY_DELAY: std::time::Duration = std::time::Duration::from_millis(100);
+
+/// Returns the flag names and values of a `CONFIG SET`, if they are within its limits.
+pub(super) fn list_setting_changes(
+    arguments: Arguments<'_>,
+) -> impl Iterator<Item = (String, String)> {
+    let convert = |text: &[u8]| {
+        String::from_utf8_lossy(&text[..text.len().min(MAX_ARGUMENT_BYTES)]).into_owned()
+    };
+    (arguments.skip(2).take(MAX_ARGUMENT_COUNT).iter_pairs()).map(move |(name, value)| {
+        (convert(name).to_ascii_lowercase().replace('_', "-"), convert(value))
+    })
+}
 
 impl Session {
     pub(super) fn start_config_command(&mut self, request: &Request<'_>) -> HandlerResult {
@@ -38,8 +53,6 @@ impl Session {
     }
 
     fn start_config_set(&mut self, request: &Request<'_>) -> HandlerResult {
-        const MAX_ARGUMENT_COUNT: usize = 128;
-        const MAX_ARGUMENT_BYTES: usize = 64;
         self.require_role(UserRole::Admin, "config|set")?;
         let arguments = request.arguments.skip(2);
         let is_valid = |argument: &[u8]| {
@@ -52,11 +65,7 @@ impl Session {
                  {MAX_ARGUMENT_BYTES} printable ASCII characters"
             )));
         }
-        let get_change = |index| {
-            let value = String::from_utf8_lossy(arguments.get(index + 1)).into_owned();
-            (get_keyword(arguments, index).replace('_', "-"), value)
-        };
-        let changes = (0..arguments.len()).step_by(2).map(get_change).collect();
+        let changes = list_setting_changes(request.arguments).collect();
         Ok(self.start_behind_barrier(request, |worker, _| async move {
             worker.server.settings.request_change(changes).await.map_err(Failure::Invalid)?;
             Ok(b"+OK\r\n".to_vec())
@@ -186,6 +195,10 @@ impl Session {
                     Ok(b"+OK\r\n".to_vec())
                 }))
             }
+            ("digest", 3) => {
+                self.run_digest_command(request.arguments)?;
+                Ok(self.finish_immediate(request))
+            }
             ("hotkeys", 2) => self.start_hot_key_search(request),
             ("generation", 3 | 4) => self.start_generation_query(request),
             ("ingest", 3..) => self.start_ingest_step(request),
@@ -193,7 +206,16 @@ impl Session {
             (subcommand, _) => Err(refuse_subcommand(
                 "tierkv",
                 subcommand,
-                &["status", "drain", "hotkeys", "generation", "ingest", "warm", "unblock"],
+                &[
+                    "status",
+                    "drain",
+                    "hotkeys",
+                    "generation",
+                    "ingest",
+                    "warm",
+                    "unblock",
+                    "digest",
+                ],
             )),
         }
     }

@@ -182,6 +182,7 @@ impl Session {
             info.user_name = user.as_ref().map(|user| user.name.clone())
         });
         self.router.read_timeout = user.as_ref().and_then(|user| user.read_timeout);
+        self.rate_credit.set_limiter(user.as_ref().and_then(|user| user.rate_limiter.clone()));
         self.user = user;
     }
 
@@ -194,7 +195,13 @@ impl Session {
             if self.router.read_timeout == user.read_timeout {
                 self.router.read_timeout = replacement.read_timeout;
             }
+            self.rate_credit.set_limiter(replacement.rate_limiter.clone());
+            let have_rights_changed = user.rights != replacement.rights;
             self.user = Some(replacement.clone());
+            // Its commands were checked against the former rights.
+            if have_rights_changed {
+                self.abort_transaction();
+            }
         }
     }
 
@@ -224,6 +231,7 @@ impl Session {
             GuessResult::Wrong => "WRONGPASS invalid username-password pair or user is disabled.",
         };
         self.worker.metrics.lock().counters.authentication_failures_total += 1;
+        self.record_failed_login(name, error.split(' ').next().unwrap_or_default());
         self.authentication_failure_count += 1;
         self.is_closing = self.authentication_failure_count >= MAX_AUTHENTICATION_FAILURES;
         // The name is not logged: clients sometimes send the password in its position.

@@ -2,6 +2,7 @@
 //!
 //! Every command adds exactly one entry to the session's reply queue.
 
+mod access;
 mod administration;
 mod client;
 mod cold_rows;
@@ -30,7 +31,7 @@ use std::sync::Arc;
 
 use tierkv_cache::Guard;
 use tierkv_commands::{
-    Arguments, CommandError, CommandId, CommandKind, Protocol, ProtocolError, ReplyWriter, Role,
+    Arguments, CommandError, CommandId, CommandKind, Protocol, ProtocolError, ReplyWriter,
 };
 use tierkv_format::get_slot;
 use tokio::time::Instant;
@@ -49,7 +50,7 @@ use crate::connection::{
 };
 use crate::failure::Failure;
 use crate::monitoring::CommandLabel;
-use crate::security::{User, UserRole};
+use crate::security::{AuditEvent, RateCredit, User};
 use crate::worker::{Port, Worker};
 
 pub(crate) enum Flow {
@@ -92,6 +93,8 @@ enum Refusal {
     Fixed(&'static str),
     #[error("{0}")]
     Formatted(String),
+    #[error(transparent)]
+    Denied(Box<access::Denied>),
     /// The command is blocked until [`GuessWait::resume_time`].
     #[error("UNAVAILABLE the password has not been checked")]
     Delayed,
@@ -120,6 +123,9 @@ pub(crate) struct Session {
     pub authentication_deadline: Option<Instant>,
     client_id: u64,
     pub user: Option<User>,
+    pub rate_credit: RateCredit,
+    /// Those of the open transaction, whose outcome is that of its `EXEC`.
+    queued_audit_events: Vec<AuditEvent>,
     authentication_failure_count: u32,
     pub guess_wait: Option<GuessWait>,
     protocol: Protocol,
@@ -168,6 +174,8 @@ impl Session {
             is_closing: false,
             authentication_deadline: None,
             user: None,
+            rate_credit: RateCredit::default(),
+            queued_audit_events: Vec::new(),
             authentication_failure_count: 0,
             guess_wait: None,
             protocol: Protocol::Resp2,
@@ -214,21 +222,18 @@ impl Session {
             return Flow::Started;
         }
         self.refresh_user();
+        if !self.rate_credit.has_token() && !self.try_acquire_tokens(request) {
+            return Flow::Blocked(Wait::Session);
+        }
         let result = match self.check_permission(request) {
             Err(refusal) => {
                 self.is_closing |= self.user.as_ref().is_some_and(User::is_revoked);
                 Err(refusal)
             }
-            Ok(())
-                if let Some(index) = find_script_command(request)
-                    && let Some(result) =
-                        self.prepare_script(request, index, cache_guard).transpose() =>
-            {
-                result
-            }
-            Ok(()) if self.transaction.is_some() => self.start_in_transaction(request),
-            Ok(()) if self.proxy.is_some() => self.start_proxied_command(request, cache_guard),
-            Ok(()) => self.start_local_command(request, cache_guard),
+            Ok(()) => match find_script_command(request).filter(|_| !self.is_link()) {
+                Some(index) => self.start_script_call(request, index, cache_guard),
+                None => self.dispatch_command(request, cache_guard),
+            },
         };
         if self.worker.server.key_sampler.is_active()
             && let (Ok(Flow::Started), Some(key)) = (&result, request.first_key)
@@ -236,13 +241,33 @@ impl Session {
         {
             self.worker.server.key_sampler.record_key(key.bytes);
         }
-        result.unwrap_or_else(|refusal| {
-            if matches!(refusal, Refusal::Delayed) {
-                return Flow::Blocked(Wait::Session);
+        match result {
+            Ok(Flow::Started) if request.command.kind == CommandKind::Read => {}
+            Ok(Flow::Started) => self.audit_command(request),
+            Ok(flow) => return flow,
+            Err(Refusal::Delayed) => return Flow::Blocked(Wait::Session),
+            Err(refusal) => {
+                self.refuse_command(CommandLabel::new(request, None), &refusal);
+                match refusal {
+                    Refusal::Denied(denied) => self.record_denial(request, &denied),
+                    _ => self.audit_command(request),
+                }
             }
-            self.refuse_command(CommandLabel::new(request, None), refusal);
-            Flow::Started
-        })
+        }
+        self.rate_credit.consume_token();
+        Flow::Started
+    }
+
+    /// Starts a command that has passed [`Self::check_permission`].
+    #[inline(always)]
+    fn dispatch_command(&mut self, request: &Request<'_>, cache_guard: &Guard) -> HandlerResult {
+        if self.transaction.is_some() {
+            self.start_in_transaction(request)
+        } else if self.proxy.is_some() {
+            self.start_proxied_command(request, cache_guard)
+        } else {
+            self.start_local_command(request, cache_guard)
+        }
     }
 
     /// Starts a command outside a transaction on this node.
@@ -252,36 +277,6 @@ impl Session {
             CommandKind::Read => self.start_read(request, cache_guard),
             CommandKind::Write => self.start_write(request),
             CommandKind::Server => self.start_other_command(request),
-        }
-    }
-
-    /// The one access check of all ports. It runs on the entry node, before any routing.
-    #[inline]
-    fn check_permission(&self, request: &Request<'_>) -> HandlerResult<()> {
-        let required_role = match request.command.role {
-            Role::Anonymous if request.command.id != CommandId::Hello || self.user.is_none() => {
-                return Ok(());
-            }
-            Role::Anonymous | Role::Connection | Role::Read => UserRole::Read,
-            Role::Write if import::may_undo_erase(request) => UserRole::Admin,
-            Role::Write => UserRole::Write,
-            Role::Admin => UserRole::Admin,
-        };
-        self.require_role(required_role, request.command.name)?;
-        if required_role == UserRole::Read { Ok(()) } else { self.check_direct_write(request) }
-    }
-
-    #[inline]
-    fn require_role(&self, role: UserRole, command_name: &str) -> HandlerResult<()> {
-        match &self.user {
-            Some(user) if user.is_revoked() => {
-                Err(Refusal::Fixed("NOAUTH This user was changed or removed."))
-            }
-            Some(user) if user.role >= role => Ok(()),
-            Some(User { name, .. }) => Err(Refusal::Formatted(format!(
-                "NOPERM User {name} has no permissions to run the '{command_name}' command"
-            ))),
-            None => Err(Refusal::Fixed("NOAUTH Authentication required.")),
         }
     }
 
@@ -318,6 +313,7 @@ impl Session {
         match request.command.id {
             CommandId::Hello => self.run_hello(arguments)?,
             CommandId::Auth => self.run_auth(arguments)?,
+            CommandId::Acl => self.run_acl_command(arguments)?,
             CommandId::Client => self.run_client_command(arguments)?,
             CommandId::Cluster => self.run_cluster_command(arguments)?,
             CommandId::SlowLog => self.run_slowlog_command(arguments)?,
@@ -365,6 +361,9 @@ impl Session {
         self.get_writer().write_error(error);
         self.replies.push_rendered(label, ReleaseCondition::Immediate);
         self.abort_transaction();
+        if let Some(user) = self.user.as_ref().filter(|_| !self.is_link()) {
+            self.worker.metrics.lock().update_user(user, |counts| counts.error_count += 1);
+        }
     }
 
     #[cold]

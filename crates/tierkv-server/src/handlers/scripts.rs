@@ -1,6 +1,7 @@
 //! `SCRIPT`, and the entry node's part of `EVAL` and `EVALSHA`.
 //!
-//! `EVALSHA` becomes `EVAL` before it is routed, so an owner needs no script of its own (U3).
+//! `EVALSHA` becomes `EVAL` before it is routed, so an owner needs no script of its own (U3), and gets the
+//! rights of its user (U5).
 
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -9,13 +10,14 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, try_join_all};
 use tierkv_cache::Guard;
 use tierkv_commands::{
-    ArgumentBuffer, CommandError, CommandId, MAX_SCRIPT_BYTES, Protocol, ReplyWriter, find_command,
+    ArgumentBuffer, Arguments, CommandError, CommandId, MAX_SCRIPT_BYTES, Protocol, ReplyWriter,
+    RequestLimits, find_command,
 };
 use tierkv_format::Feature;
 use tierkv_lua::{ScriptDigest, check_script, parse_digest};
 use tierkv_runtime::instrument::record_probe;
 
-use super::write::ScriptRunner;
+use super::write::{ScriptCaller, ScriptRunner};
 use super::{Flow, HandlerResult, Refusal, Session, Wait, get_keyword, refuse_subcommand};
 use crate::connection::Request;
 use crate::failure::Failure;
@@ -39,8 +41,6 @@ pub(super) enum ScriptLookup {
     Idle,
     Fetching(Box<(ScriptDigest, BoxFuture<'static, FetchResult>)>),
     Fetched(Box<(ScriptDigest, FetchResult)>),
-    /// The `EVAL` that replaces it is starting.
-    Expanded,
 }
 
 /// Returns the index of the name of the script command that `request` is or wraps.
@@ -103,50 +103,67 @@ impl Session {
         ))
     }
 
-    /// Prepares the script command at argument `index` of `request`, whose permission is checked.
-    /// Returns `None` if it continues like any command.
+    /// Starts a client's `request`, whose permission is checked, with the script command at argument `index`.
     #[inline(never)]
-    pub(super) fn prepare_script(
+    pub(super) fn start_script_call(
         &mut self,
         request: &Request<'_>,
         index: usize,
         cache_guard: &Guard,
-    ) -> HandlerResult<Option<Flow>> {
-        if self.is_link() {
-            return Ok(None);
-        }
+    ) -> HandlerResult {
         self.require_scripts()?;
-        let hasher = self.worker.server.key_hasher;
-        let call = match index {
-            0 => *request,
-            _ => Request::resolve(request.arguments.skip(index), hasher, request.batch)?,
-        };
-        if let id @ (CommandId::EvalSha | CommandId::EvalShaRo) = call.command.id {
+        let call = if index == 0 { *request } else { self.resolve_once_command(request)? };
+        let stored_text;
+        let text = if matches!(call.command.id, CommandId::EvalSha | CommandId::EvalShaRo) {
             let Some(text) = self.find_script_text(call.arguments.get(1))? else {
-                return Ok(Some(Flow::Blocked(Wait::Session)));
+                return Ok(Flow::Blocked(Wait::Session));
             };
-            let name: &[u8] = if id == CommandId::EvalSha { b"EVAL" } else { b"EVAL_RO" };
-            let (count, size_bytes) = (request.arguments.len(), request.arguments.get_size_bytes());
-            let mut buffer = ArgumentBuffer::with_capacity(count, size_bytes + text.len());
-            let prefix = request.arguments.take(index).iter().chain([name, &text]);
-            prefix.chain(call.arguments.skip(2).iter()).for_each(|argument| buffer.push(argument));
-            let expanded = Request::resolve(buffer.view(), hasher, request.batch)?;
-            self.script_lookup = ScriptLookup::Expanded;
-            let flow = self.start_command(&expanded, cache_guard);
-            self.script_lookup = ScriptLookup::Idle;
-            return Ok(Some(flow));
-        } else if !matches!(self.script_lookup, ScriptLookup::Expanded) {
+            stored_text = text;
+            &stored_text[..]
+        } else {
             self.worker.server.scripts.add_evaluated_text(call.arguments.get(1));
-        }
+            call.arguments.get(1)
+        };
+        let buffer = self.expand_call(request.arguments, index, call.command.is_write(), text)?;
+        let expanded = &Request::resolve(buffer.view(), self.worker.server.key_hasher, call.batch)?;
         if call.key_count > 0 || self.is_in_transaction() {
-            return Ok(None);
+            return self.dispatch_command(expanded, cache_guard);
         } else if index > 0 {
             return Err(Refusal::Fixed("ERR ONCE needs a script that declares a key"));
         }
         let scripts = self.worker.server.scripts.clone();
         let mut runner = ScriptRunner::new(&scripts);
-        runner.run_without_keys(call.command, call.arguments, &mut self.get_writer());
-        Ok(Some(self.finish_immediate(request)))
+        runner.run_without_keys(expanded.command, expanded.arguments, &mut self.get_writer());
+        Ok(self.finish_immediate(request))
+    }
+
+    /// Returns `arguments` with an `EVAL` or `EVAL_RO` of `text` at `index`, and with the caller.
+    fn expand_call(
+        &self,
+        arguments: Arguments<'_>,
+        index: usize,
+        is_write: bool,
+        text: &[u8],
+    ) -> HandlerResult<ArgumentBuffer> {
+        const MAX_FRAMING_BYTES: usize = "$12345678\r\n\r\n".len();
+        let user = self.user.as_ref().expect("the permission is checked");
+        let caller = ScriptCaller::new(user, &self.peer_address);
+        let count = arguments.len() + ScriptCaller::ARGUMENT_COUNT;
+        let size_bytes = arguments.get_size_bytes() + text.len() + caller.get_size_bytes();
+        let limits = RequestLimits::DEFAULT;
+        if count > limits.max_argument_count as usize
+            || size_bytes + (count + 1) * MAX_FRAMING_BYTES > limits.max_request_bytes as usize
+        {
+            return Err(Refusal::Fixed(
+                "ERR the script and its arguments exceed the request limit",
+            ));
+        }
+        let name: &[u8] = if is_write { b"EVAL" } else { b"EVAL_RO" };
+        let mut buffer = ArgumentBuffer::with_capacity(count, size_bytes);
+        let prefix = arguments.take(index).iter().chain([name, text]);
+        prefix.chain(arguments.skip(index + 2).iter()).for_each(|argument| buffer.push(argument));
+        caller.append_to(&mut buffer);
+        Ok(buffer)
     }
 
     /// Returns `None` while the script is being fetched.

@@ -11,6 +11,7 @@ use tokio::time::Instant;
 
 use super::load_samples::LoadSampler;
 use super::slow_log::SlowCommand;
+use super::users::UserCounts;
 use crate::connection::{ReleaseCondition, Request, WriteDelay};
 use crate::failure::{FAILURE_CODES, Failure};
 use crate::security::User;
@@ -150,6 +151,7 @@ pub(crate) struct WorkerMetrics {
     pub failure_counts: [u64; FAILURE_CODES.len()],
     pub(super) reads_behind_commits: Histogram,
     pub(super) load_sampler: LoadSampler,
+    pub(super) user_counts: BTreeMap<Arc<str>, UserCounts>,
     histograms: Box<[[Histogram; TIER_NAMES.len()]]>,
 }
 
@@ -161,12 +163,22 @@ impl Default for WorkerMetrics {
             failure_counts: Default::default(),
             reads_behind_commits: Histogram::default(),
             load_sampler: LoadSampler::default(),
+            user_counts: BTreeMap::new(),
             histograms: vec![Default::default(); COMMANDS.len() + 1].into(),
         }
     }
 }
 
 impl WorkerMetrics {
+    #[inline]
+    pub fn update_user(&mut self, user: &User, update: impl FnOnce(&mut UserCounts)) {
+        // Cloning the name each time would write to a reference count that all threads share.
+        match self.user_counts.get_mut(&user.name) {
+            Some(counts) => update(counts),
+            None => update(self.user_counts.entry(user.name.clone()).or_default()),
+        }
+    }
+
     pub(super) fn add_metrics(&mut self, other: &Self) {
         let (total, counters) = (&mut self.counters, &other.counters);
         total.authentication_failures_total += counters.authentication_failures_total;
@@ -231,6 +243,8 @@ pub(crate) struct LatencyRecorder<'a> {
     bucket_index: usize,
     is_slow: bool,
     has_logged: bool,
+    command_count: u64,
+    error_count: u64,
     /// When the reply to a write last left the connection. The commands that had arrived waited for its commit.
     pub write_reply_time: Option<Instant>,
 }
@@ -250,6 +264,8 @@ impl<'a> LatencyRecorder<'a> {
             bucket_index,
             is_slow,
             has_logged,
+            command_count: 0,
+            error_count: 0,
             write_reply_time: None,
         }
     }
@@ -273,6 +289,7 @@ impl<'a> LatencyRecorder<'a> {
         let histogram = &mut self.metrics.histograms[usize::from(label.command_index)][tier_index];
         histogram.sum_us += self.duration_us;
         histogram.bucket_counts[self.bucket_index] += 1;
+        self.command_count += 1;
         if self.is_slow {
             self.log_slow_command(label);
         }
@@ -311,8 +328,21 @@ impl<'a> LatencyRecorder<'a> {
     }
 
     pub fn record_failure(&mut self, failure: &Failure) {
+        self.error_count += u64::from(!matches!(failure, Failure::Redirect(_)));
         // The owner has counted a forwarded one.
         self.metrics.failure_counts[failure.get_code_index()] +=
             u64::from(!matches!(failure, Failure::Forwarded(_)));
+    }
+}
+
+impl Drop for LatencyRecorder<'_> {
+    #[inline]
+    fn drop(&mut self) {
+        if let Some(user) = self.client.user {
+            self.metrics.update_user(user, |counts| {
+                counts.command_count += self.command_count;
+                counts.error_count += self.error_count;
+            });
+        }
     }
 }

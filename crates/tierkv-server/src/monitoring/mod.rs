@@ -10,6 +10,7 @@ mod recent;
 mod slow_log;
 mod status;
 mod tiers;
+mod users;
 
 pub(crate) use hot_keys::{HotKeys, KeySampler};
 pub(crate) use http::serve_http;

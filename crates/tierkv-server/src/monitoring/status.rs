@@ -140,6 +140,8 @@ impl Server {
             "server" => self.get_statistics(),
             "recent" => self.recent_interval.lock().statistics.clone(),
             "reload" => self.settings.get_reload_statistics(),
+            "user" => self.get_user_statistics(),
+            "audit" => self.audit_log.as_ref().map(|log| log.get_statistics()).unwrap_or_default(),
             "process" => ProcessStatistics::read(),
             "event_loop" => self.env.get_event_loop_statistics(),
             "cluster" => self.cluster.get_statistics(),

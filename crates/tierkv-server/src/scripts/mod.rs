@@ -21,6 +21,7 @@ use tierkv_store::StoreError;
 use self::bucket::ScriptBucket;
 pub(crate) use self::bucket::{LoadError, StoredScript};
 use self::cache::ScriptCache;
+use crate::security::AuditLog;
 
 /// How often a node that has used a script looks for another node's `SCRIPT FLUSH`.
 const GENERATION_POLL_INTERVAL: Duration = Duration::from_secs(5);
@@ -38,6 +39,7 @@ struct FailedFetch {
 
 pub(crate) struct Scripts {
     pub engine: Arc<Engine>,
+    pub audit_log: Option<Arc<AuditLog>>,
     bucket: ScriptBucket,
     cache: Mutex<ScriptCache>,
     fetch_locks: [tokio::sync::Mutex<Option<FailedFetch>>; FETCH_LOCK_COUNT],
@@ -48,10 +50,11 @@ pub(crate) struct Scripts {
 }
 
 impl Scripts {
-    pub fn new(engine: Arc<Engine>) -> Arc<Self> {
+    pub fn new(engine: Arc<Engine>, audit_log: Option<Arc<AuditLog>>) -> Arc<Self> {
         Arc::new(Self {
             bucket: ScriptBucket::new(engine.get_store().clone()),
             engine,
+            audit_log,
             cache: Mutex::default(),
             fetch_locks: Default::default(),
             fetch_sequence: AtomicU64::default(),

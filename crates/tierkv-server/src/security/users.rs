@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -12,9 +12,12 @@ use std::time::Duration;
 use serde::Deserialize;
 use tokio_util::sync::CancellationToken;
 
+use super::rate_limit::RateLimiter;
+use super::rights::KeyRights;
+use super::users_file::{UsersError, parse_users_file, read_secret_file};
+
 /// The user that `AUTH password` selects.
 pub const DEFAULT_USER_NAME: &str = "default";
-pub(crate) const MAX_READ_TIMEOUT: Duration = Duration::from_secs(3600);
 
 /// What a user may do. Each role includes the ones before it.
 #[derive(Clone, Copy, Debug, Deserialize, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,6 +45,9 @@ pub struct User {
     pub read_timeout: Option<Duration>,
     /// Every writing `EXEC` of this user needs a watch.
     pub require_watch: bool,
+    /// `None` if the role alone decides.
+    pub(crate) rights: Option<Arc<KeyRights>>,
+    pub(crate) rate_limiter: Option<Arc<RateLimiter>>,
     /// Shared by all connections of this user.
     is_revoked: Arc<AtomicBool>,
     /// Mirrors `is_revoked`, to wake idle connections.
@@ -60,6 +66,8 @@ impl User {
             direct_writes: None,
             read_timeout: None,
             require_watch: false,
+            rights: None,
+            rate_limiter: None,
             is_revoked: Arc::default(),
             revocation: CancellationToken::new(),
             replacement: Arc::default(),
@@ -87,50 +95,6 @@ impl User {
     pub(crate) fn is_revoked(&self) -> bool {
         self.is_revoked.load(Ordering::Relaxed)
     }
-}
-
-#[derive(Debug, thiserror::Error)]
-pub enum UsersError {
-    #[error("cannot read {path}: {source}")]
-    Read { path: PathBuf, source: std::io::Error },
-    #[error(
-        "{path}, line {line_number}: expected [users.NAME] tables, each with role = \"read\", \
-         \"write\" or \"admin\" and passwords = [\"...\"], and optionally read_timeout = \"20ms\""
-    )]
-    Syntax { path: PathBuf, line_number: usize },
-    #[error("{path} defines no users")]
-    NoUsers { path: PathBuf },
-    #[error("user {name:?} needs at least one password, and no password may be empty")]
-    EmptyPassword { name: String },
-    #[error("user {name:?} is defined twice")]
-    Duplicate { name: String },
-    #[error("user name {name:?} must consist of printable ASCII characters without spaces")]
-    InvalidName { name: String },
-    #[error(
-        "the read_timeout of user {name:?} must be a duration from 1ms to 1h, such as \"20ms\""
-    )]
-    InvalidReadTimeout { name: String },
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct UsersFile {
-    #[serde(default)]
-    users: BTreeMap<String, UserDefinition>,
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct UserDefinition {
-    split_transactions: Option<bool>,
-    #[serde(default)]
-    drop_erased_writes: bool,
-    direct_writes: Option<bool>,
-    role: UserRole,
-    passwords: Vec<String>,
-    read_timeout: Option<String>,
-    #[serde(default)]
-    require_watch: bool,
 }
 
 #[derive(Clone)]
@@ -178,25 +142,10 @@ impl Users {
                 users.add_user(&name, definition.role, &definition.passwords)?;
                 let account =
                     users.accounts.get_mut(name.as_bytes()).expect("the user was just added");
-                account.user.split_transactions = definition.split_transactions;
-                account.user.require_watch = definition.require_watch;
-                account.user.drop_erased_writes = definition.drop_erased_writes;
-                account.user.direct_writes = definition.direct_writes;
-                if let Some(text) = definition.read_timeout {
-                    users.set_read_timeout(name, &text)?;
-                }
+                definition.apply_settings(&mut account.user)?;
             }
         }
         Ok(users)
-    }
-
-    fn set_read_timeout(&mut self, name: String, text: &str) -> Result<(), UsersError> {
-        let range = Duration::from_millis(1)..=MAX_READ_TIMEOUT;
-        let timeout =
-            humantime::parse_duration(text).ok().filter(|timeout| range.contains(timeout));
-        let account = self.accounts.get_mut(name.as_bytes()).expect("the user was just added");
-        account.user.read_timeout = Some(timeout.ok_or(UsersError::InvalidReadTimeout { name })?);
-        Ok(())
     }
 
     /// Adds a user. Several passwords allow a rotation without downtime.
@@ -234,6 +183,8 @@ impl Users {
                     user.require_watch,
                     user.drop_erased_writes,
                     user.direct_writes,
+                    user.rights.clone(),
+                    user.rate_limiter.as_ref().map(|limiter| limiter.commands_per_second),
                 )
             };
             match new_users.accounts.get_mut(name).map(|account| &mut account.user) {
@@ -257,6 +208,14 @@ impl Users {
         self.accounts.is_empty().then(|| self.anonymous_user.clone())
     }
 
+    pub(crate) fn list_user_names(&self) -> impl Iterator<Item = Arc<str>> {
+        self.accounts.values().map(|account| account.user.name.clone())
+    }
+
+    pub(crate) fn find_user_name(&self, name: &[u8]) -> Option<Arc<str>> {
+        self.accounts.get(name).map(|account| account.user.name.clone())
+    }
+
     /// Returns the user if `password` is one of its passwords.
     pub(crate) fn authenticate(&self, name: &[u8], password: &[u8]) -> Option<User> {
         if self.accounts.is_empty() {
@@ -273,24 +232,6 @@ impl fmt::Debug for Users {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.debug_list().entries(self.accounts.values().map(|account| &account.user)).finish()
     }
-}
-
-fn read_secret_file(path: &Path) -> Result<String, UsersError> {
-    std::fs::read_to_string(path).map_err(|source| UsersError::Read { path: path.into(), source })
-}
-
-fn parse_users_file(path: &Path) -> Result<UsersFile, UsersError> {
-    let text = read_secret_file(path)?;
-    // The parser's own message quotes the offending line, which may hold a password.
-    let file: UsersFile = toml::from_str(&text).map_err(|error| {
-        let offset = error.span().map_or(0, |span| span.start);
-        let line_number = 1 + text.bytes().take(offset).filter(|byte| *byte == b'\n').count();
-        UsersError::Syntax { path: path.into(), line_number }
-    })?;
-    if file.users.is_empty() {
-        return Err(UsersError::NoUsers { path: path.into() });
-    }
-    Ok(file)
 }
 
 #[cfg(test)]
@@ -333,6 +274,9 @@ mod tests {
             "[users.a]\nrole = 'read'\npasswords = ['hunter2', '']",
             "[users.a]\nrole = 'read'\npasswords = ['x']\nread_timeout = 'hunter2'",
             "[users.a]\nrole = 'read'\npasswords = ['x']\nread_timeout = '0s'",
+            "[users.a]\nrole = 'read'\npasswords = ['x']\nread_prefixes = 'hunter2'",
+            "[users.a]\nrole = 'read'\npasswords = ['x']\nwrite_prefixes = ['hunter2*']",
+            "[users.a]\nrole = 'read'\npasswords = ['x']\nmax_commands_per_second = 0",
             "[users.'a b']\nrole = 'read'\npasswords = ['hunter2']",
         ] {
             let error = load_users_file(text).unwrap_err();

@@ -1,7 +1,9 @@
 //! Tests of the server with the real engine and cluster, on an in-memory store and peer network.
 
 mod abandoned_writes;
+mod access_rules;
 mod admission;
+mod audit_log;
 mod cold_rows;
 mod cold_writes;
 mod collections;
@@ -42,6 +44,7 @@ mod proxy;
 mod proxy_deadlines;
 mod proxy_limits;
 mod proxy_memory;
+mod rate_limits;
 mod scripts;
 mod security;
 mod slow_disk;

@@ -185,6 +185,9 @@ pub struct ServeOptions {
     /// TOML file with named users and their roles
     #[arg(long, help_heading = "Security", value_name = "FILE")]
     pub users_file: Option<PathBuf>,
+    /// Append erasures, administrative commands, refusals and failed logins to this JSON Lines file
+    #[arg(long, help_heading = "Security", value_name = "FILE")]
+    pub audit_log: Option<PathBuf>,
     /// The key of the deletion ledger, if `tierkv ledger-key` has set one
     #[arg(long, help_heading = "Security", value_name = "FILE")]
     pub ledger_key_file: Option<PathBuf>,

@@ -23,6 +23,12 @@ struct AddOptions {
     is_increment: bool,
 }
 
+/// Returns whether the reply to this `ZADD` depends on stored scores.
+pub(crate) fn reports_old_scores(arguments: Arguments<'_>) -> bool {
+    AddOptions::parse(CommandId::ZAdd, arguments.skip(2))
+        .is_ok_and(|(options, _)| options.counts_updates || options.is_increment)
+}
+
 impl AddOptions {
     /// Also returns the pairs of score and member.
     fn parse(id: CommandId, mut operands: Arguments<'_>) -> CommandResult<(Self, Arguments<'_>)> {

@@ -45,6 +45,7 @@ use super::write_scheduler::ReplyTurn;
 use crate::buffer_pool::BufferPool;
 use crate::failure::{Cause, Failure};
 use crate::monitoring::CommandLabel;
+use crate::security::PendingEvents;
 use crate::worker::Worker;
 
 /// Work in one call is limited, so that other connections get their turn.
@@ -65,6 +66,7 @@ pub(crate) struct ReplyQueue {
     row_loads: RowLoads,
     pub writes: PendingWrites,
     pub redirect_filter: RedirectFilter,
+    pub audit_events: PendingEvents,
     /// When a load from the SSD or the store last failed.
     pub last_load_failure: Option<Instant>,
     /// When a read last failed because waiting had shortened its timeout.

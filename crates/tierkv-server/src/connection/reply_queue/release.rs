@@ -51,7 +51,7 @@ impl ReplyQueue {
             recorder.select_batch(batch.start_time);
             if batch.is_confirmed() && !self.redirects.has_repetitions() {
                 self.entries.release_plain_prefix(
-                    end_sequence,
+                    end_sequence.min(self.audit_events.get_first_sequence()),
                     output,
                     &mut recorder,
                     &worker.buffer_pool,
@@ -105,10 +105,13 @@ impl ReplyQueue {
         if failure.as_ref().is_some_and(Failure::may_apply) {
             self.last_indeterminate_sequence = Some(sequence);
         }
-        self.entries.remove_first(|reply| match failure {
-            None => output.buffer.extend_from_slice(reply),
-            Some(failure) => ReplyWriter::new(&mut output.buffer, Protocol::Resp2)
-                .write_error(failure.describe(label.slot.unwrap_or(0))),
+        self.entries.remove_first(|reply| {
+            self.audit_events.record_reply(sequence, reply, failure.as_ref());
+            match failure {
+                None => output.buffer.extend_from_slice(reply),
+                Some(failure) => ReplyWriter::new(&mut output.buffer, Protocol::Resp2)
+                    .write_error(failure.describe(label.slot.unwrap_or(0))),
+            }
         });
         true
     }

@@ -4,17 +4,16 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use tierkv_cluster::NamespaceGuard;
-use tierkv_commands::{
-    CommandError, CommandId, MAX_REPLY_BYTES, Protocol, ReplyWriter, ScanOptions,
-};
+use tierkv_commands::{CommandId, MAX_REPLY_BYTES, Protocol, ReplyWriter};
 use tierkv_format::Record;
 use tierkv_runtime::instrument::is_bug_planted;
 use tokio::time::{Instant, timeout};
 
+use super::filter::KeyFilter;
 use super::page::{PageRequest, read_owned_page};
 use super::scan::{RenderedKeys, render_keys};
 use super::{MAX_PAGE_BYTES, MOVE_PENDING_ERROR, find_local_namespace};
-use crate::connection::{OperationResult, Request};
+use crate::connection::OperationResult;
 use crate::failure::Failure;
 use crate::handlers::read::get_max_reply_bytes;
 use crate::worker::Worker;
@@ -26,32 +25,19 @@ const SIZE_ERROR: &str =
 const TIMEOUT_ERROR: &str =
     "reading all keys took longer than read_timeout; use SCAN or INFO keyspace";
 
-#[derive(Clone)]
-pub(in crate::handlers) enum Query {
-    Count,
-    List(Arc<ScanOptions>),
-}
-
-impl Query {
-    pub fn parse(request: &Request<'_>) -> Result<Self, CommandError> {
-        Ok(match request.command.id {
-            CommandId::Keys => {
-                Self::List(ScanOptions::from_pattern(request.arguments.get(1))?.into())
-            }
-            _ => Self::Count,
-        })
+fn summarize_page(records: &[Record], filter: &KeyFilter) -> RenderedKeys {
+    if filter.command_id == CommandId::Keys {
+        return render_keys(records, filter, Protocol::Resp2);
     }
-
-    fn summarize_page(&self, records: &[Record]) -> RenderedKeys {
-        match self {
-            Self::Count => RenderedKeys { key_count: records.len(), ..RenderedKeys::default() },
-            Self::List(options) => render_keys(records, options, Protocol::Resp2),
-        }
-    }
+    let key_count = records.iter().filter(|record| filter.matches_record(record)).count();
+    RenderedKeys { key_count, ..RenderedKeys::default() }
 }
 
 /// Reads all keys of a cluster that has one node.
-pub(super) async fn scan_single_node(worker: Arc<Worker>, query: Query) -> OperationResult {
+pub(super) async fn scan_single_node(
+    worker: Arc<Worker>,
+    filter: Arc<KeyFilter>,
+) -> OperationResult {
     let (deadline, mut guards) =
         (Instant::now() + worker.server.config.hold_timeout.get(), Vec::new());
     for namespace in 0..worker.server.slot_map.get_namespace_count() {
@@ -60,21 +46,21 @@ pub(super) async fn scan_single_node(worker: Arc<Worker>, query: Query) -> Opera
             result => guards.push(result?),
         }
     }
-    scan_namespaces(&worker, &guards, MAX_SCANNED_BYTES, query).await
+    scan_namespaces(&worker, &guards, MAX_SCANNED_BYTES, filter).await
 }
 
 pub(super) async fn scan_namespaces(
     worker: &Worker,
     guards: &[NamespaceGuard],
     byte_limit: u64,
-    query: Query,
+    filter: Arc<KeyFilter>,
 ) -> OperationResult {
     let table_bytes = guards.iter().map(|guard| guard.get_namespace().get_statistics().table_bytes);
     if table_bytes.sum::<u64>() > byte_limit {
         return Err(Failure::Invalid(SIZE_ERROR.into()));
     }
     // An entry node joins the replies of all namespaces, so each gets an equal share of the limit.
-    let (query, memory) = (&query, &worker.server.client_memory);
+    let (filter, memory) = (&filter, &worker.server.client_memory);
     let max_reply_bytes = get_max_reply_bytes(memory).min(MAX_REPLY_BYTES)
         / worker.server.slot_map.get_namespace_count() as usize;
     let scans = guards.iter().map(|guard| async move {
@@ -83,8 +69,8 @@ pub(super) async fn scan_namespaces(
         let (mut keys, mut next) = (RenderedKeys::default(), Some(*positions.start()));
         while let Some(start) = next {
             let request = PageRequest { start, byte_limit: MAX_PAGE_BYTES / 2 };
-            let query = query.clone();
-            let summarize = move |records: &[Record]| query.summarize_page(records);
+            let filter = filter.clone();
+            let summarize = move |records: &[Record]| summarize_page(records, &filter);
             let (page, next_start) = read_owned_page(worker, guard, request, summarize).await?;
             if keys.elements.len() + page.elements.len() > max_reply_bytes {
                 return Err(Failure::Invalid(format!(
@@ -108,9 +94,9 @@ pub(super) async fn scan_namespaces(
     // These types have the same encoding in both protocols.
     let mut writer = ReplyWriter::new(&mut reply, Protocol::Resp2);
     let key_count: usize = results.iter().map(|(keys, _)| keys.key_count).sum();
-    match query {
-        Query::Count => writer.write_integer(key_count as i64),
-        Query::List(_) => writer.write_array_header(key_count),
+    match filter.command_id {
+        CommandId::Keys => writer.write_array_header(key_count),
+        _ => writer.write_integer(key_count as i64),
     }
     results.into_iter().for_each(|(keys, _)| reply.extend(keys.elements));
     Ok(reply)

@@ -3,6 +3,7 @@
 //!
 //! They run alone on their connection, after the earlier commands and before the later ones.
 
+mod filter;
 mod flush;
 mod full_scan;
 mod page;
@@ -18,8 +19,6 @@ use tierkv_format::NamespaceId;
 use tierkv_format::key::get_position_slot;
 use tokio::time::{Instant, sleep};
 
-pub(super) use self::full_scan::Query;
-pub(super) use self::single_namespace::parse_scan_start;
 use super::{Flow, HandlerResult, Session, Wait};
 use crate::connection::{Cost, OperationResult, Request};
 use crate::failure::Failure;
@@ -54,9 +53,10 @@ impl Session {
             return self.start_routed_scan(request);
         }
         self.require_single_node()?;
-        let (options, start) = parse_scan_start(request.arguments)?;
+        let filter = self.create_key_filter(request)?;
+        let start = filter.get_start_position()?;
         Ok(self.start_behind_barrier(request, |worker, protocol| {
-            scan::scan_keys(worker, protocol, Arc::new(options), start)
+            scan::scan_keys(worker, protocol, filter, start)
         }))
     }
 
@@ -65,7 +65,7 @@ impl Session {
         if !self.replies.is_empty() {
             return Ok(Flow::Blocked(Wait::Replies));
         }
-        let (_, start) = parse_scan_start(request.arguments)?;
+        let start = self.create_key_filter(request)?.get_start_position()?;
         let flow = self.start_namespace_command(request, get_position_slot(start));
         self.is_behind_barrier = matches!(flow, Flow::Started);
         Ok(flow)
@@ -73,9 +73,9 @@ impl Session {
 
     pub(super) fn start_full_scan(&mut self, request: &Request<'_>) -> HandlerResult {
         self.require_single_node()?;
-        let query = Query::parse(request)?;
+        let filter = self.create_key_filter(request)?;
         Ok(self
-            .start_behind_barrier(request, |worker, _| full_scan::scan_single_node(worker, query)))
+            .start_behind_barrier(request, |worker, _| full_scan::scan_single_node(worker, filter)))
     }
 }
 

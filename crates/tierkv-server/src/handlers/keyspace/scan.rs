@@ -9,6 +9,7 @@ use tierkv_format::key::get_position_slot;
 use tierkv_format::{Position, Record};
 use tokio::time::Instant;
 
+use super::filter::KeyFilter;
 use super::page::{PageRequest, read_owned_page};
 use super::{MAX_PAGE_BYTES, MOVE_PENDING_ERROR, find_local_namespace};
 use crate::connection::OperationResult;
@@ -39,13 +40,13 @@ pub(super) fn get_page_bytes(options: &ScanOptions) -> usize {
 
 pub(super) fn render_keys(
     records: &[Record],
-    options: &ScanOptions,
+    filter: &KeyFilter,
     protocol: Protocol,
 ) -> RenderedKeys {
     let mut keys = RenderedKeys::default();
     for record in records {
         keys.record_bytes += record.get_length();
-        if options.matches_record(record.view()) {
+        if filter.matches_record(record) {
             ReplyWriter::new(&mut keys.elements, protocol).write_bulk(record.get_key().bytes);
             keys.key_count += 1;
         }
@@ -57,14 +58,14 @@ pub(super) fn render_keys(
 pub(super) async fn scan_keys(
     worker: Arc<Worker>,
     protocol: Protocol,
-    options: Arc<ScanOptions>,
+    filter: Arc<KeyFilter>,
     first_position: Position,
 ) -> OperationResult {
     let (server, start_time) = (&worker.server, Instant::now());
     let (slot_map, hold_deadline) =
         (server.slot_map, start_time + server.config.hold_timeout.get());
-    let mut byte_limit = get_page_bytes(&options);
-    let render = move |records: &[Record]| render_keys(records, &options, protocol);
+    let mut byte_limit = get_page_bytes(&filter.options);
+    let render = move |records: &[Record]| render_keys(records, &filter, protocol);
     let first_namespace = slot_map.get_namespace(get_position_slot(first_position));
     let (mut pages, mut next_position) = (Vec::new(), None);
     for namespace in first_namespace..slot_map.get_namespace_count() {

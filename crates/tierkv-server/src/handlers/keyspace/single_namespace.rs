@@ -2,31 +2,23 @@
 //!
 //! The cursor is only a position, so any node can continue a scan, and no key is listed twice.
 
+use std::sync::Arc;
+
 use tierkv_cluster::{NamespaceGuard, Route};
-use tierkv_commands::scan_cursor::{decode_cursor, encode_cursor};
-use tierkv_commands::{
-    Arguments, CommandId, Protocol, ReplyWriter, ScanOptions, write_scan_header,
-};
+use tierkv_commands::scan_cursor::encode_cursor;
+use tierkv_commands::{CommandId, Protocol, ReplyWriter, write_scan_header};
 use tierkv_format::{Position, Record};
 use tierkv_runtime::instrument::is_bug_planted;
 
-use super::full_scan::{MAX_SCANNED_BYTES, Query, scan_namespaces};
+use super::filter::KeyFilter;
+use super::full_scan::{MAX_SCANNED_BYTES, scan_namespaces};
 use super::page::{PageRequest, read_owned_page};
 use super::scan::{get_page_bytes, render_keys};
 use crate::connection::{Cost, OperationResult, Request};
 use crate::failure::Failure;
-use crate::handlers::{Flow, HandlerResult, Refusal, Session, route_request};
+use crate::handlers::{Flow, Refusal, Session, route_request};
 use crate::monitoring::CommandLabel;
 use crate::worker::Worker;
-
-/// Returns the options of a `SCAN`, and the first position of its page.
-pub(in crate::handlers) fn parse_scan_start(
-    arguments: Arguments<'_>,
-) -> HandlerResult<(ScanOptions, Position)> {
-    let options = ScanOptions::parse(arguments)?;
-    let start = decode_cursor(options.cursor).ok_or(Refusal::Fixed("ERR invalid cursor"))?;
-    Ok((options, start))
-}
 
 impl Session {
     pub(in crate::handlers) fn start_namespace_command(
@@ -39,23 +31,18 @@ impl Session {
             Err(flow) => return flow,
         };
         let (worker, protocol) = (self.worker.clone(), self.protocol);
-        let scan =
-            (request.command.id == CommandId::Scan).then(|| parse_scan_start(request.arguments));
-        let query = Query::parse(request).map_err(|error| Failure::Invalid(error.to_string()));
-        let label = CommandLabel::new(request, None);
+        let (filter, label) = (self.create_key_filter(request), CommandLabel::new(request, None));
         self.replies.push_operation(label, Cost::default(), async move {
-            match scan {
-                Some(Ok((options, start))) => {
-                    scan_page(&worker, &guard, protocol, options, start).await
-                }
-                Some(Err(refusal)) => Err(Failure::Invalid(refusal.to_string())),
-                None => {
-                    // Each namespace gets a share of the node's limit, with room for skew.
-                    let owned_count = worker.server.cluster.list_owned_namespaces().len() as u64;
-                    let byte_limit = MAX_SCANNED_BYTES / (owned_count / 4).max(1);
-                    scan_namespaces(&worker, &[guard], byte_limit, query?).await
-                }
+            let convert_refusal = |refusal: Refusal| Failure::Invalid(refusal.to_string());
+            let filter = filter.map_err(convert_refusal)?;
+            if filter.command_id == CommandId::Scan {
+                let start = filter.get_start_position().map_err(convert_refusal)?;
+                return scan_page(&worker, &guard, protocol, filter, start).await;
             }
+            // Each namespace gets a share of the node's limit, with room for skew.
+            let owned_count = worker.server.cluster.list_owned_namespaces().len() as u64;
+            let byte_limit = MAX_SCANNED_BYTES / (owned_count / 4).max(1);
+            scan_namespaces(&worker, &[guard], byte_limit, filter).await
         });
         Flow::Started
     }
@@ -65,11 +52,11 @@ async fn scan_page(
     worker: &Worker,
     guard: &NamespaceGuard,
     protocol: Protocol,
-    options: ScanOptions,
+    filter: Arc<KeyFilter>,
     start: Position,
 ) -> OperationResult {
-    let request = PageRequest { start, byte_limit: get_page_bytes(&options) };
-    let render = move |records: &[Record]| render_keys(records, &options, protocol);
+    let request = PageRequest { start, byte_limit: get_page_bytes(&filter.options) };
+    let render = move |records: &[Record]| render_keys(records, &filter, protocol);
     let (keys, next) = match read_owned_page(worker, guard, request, render).await {
         Err(_) if is_bug_planted("scan_skips_failed_page") => Default::default(),
         Ok((keys, _)) if is_bug_planted("scan_reads_one_page_per_namespace") => (keys, None),

@@ -14,7 +14,6 @@ use self::forward::Forward;
 use self::split::{
     Parts, encode_command, encode_transaction, is_divisible, split_command, split_transaction,
 };
-use super::keyspace::{Query, parse_scan_start};
 use super::transaction::{OpenTransaction, check_size, get_watch_size_bytes};
 use super::{Flow, HandlerResult, Refusal, Session, Wait, get_common_slot, get_keyword};
 use crate::connection::{Forwarder, Merge, RemoteWatch, Request, WriteKind};
@@ -122,19 +121,22 @@ impl Session {
                 return Ok(Flow::Blocked(Wait::Replies));
             }
             CommandId::Scan => {
-                let slot = get_position_slot(parse_scan_start(arguments)?.1);
+                let slot =
+                    get_position_slot(self.create_key_filter(request)?.get_start_position()?);
+                let forwarded = self.add_scan_rights(arguments)?;
                 self.is_behind_barrier = true;
-                (encode_command(slot, arguments), Merge::First)
+                (encode_command(slot, forwarded.view()), Merge::First)
             }
             CommandId::DbSize | CommandId::Keys => {
-                let merge = match Query::parse(request)? {
-                    Query::Count => Merge::Sum,
-                    Query::List(_) => Merge::Concatenation,
+                let merge = match self.create_key_filter(request)?.command_id {
+                    CommandId::Keys => Merge::Concatenation,
+                    _ => Merge::Sum,
                 };
+                let forwarded = self.add_scan_rights(arguments)?;
                 let slots = (0..server.slot_map.get_namespace_count())
                     .map(|id| get_position_slot(*server.slot_map.get_positions(id).start()));
                 self.is_behind_barrier = true;
-                (slots.flat_map(|slot| encode_command(slot, arguments)).collect(), merge)
+                (slots.flat_map(|slot| encode_command(slot, forwarded.view())).collect(), merge)
             }
             _ => return self.start_other_command(request),
         };

@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tierkv_commands::{
     Arguments, Command, CommandId, CommandKind, Keyspace, OwnedArguments, Protocol, ReplyWriter,
-    ScriptCall, execute,
+    execute,
 };
 use tierkv_engine::{BlockPolicy, Transaction, WriteError};
 use tierkv_format::{KeyHasher, RequestId};
@@ -22,6 +22,7 @@ use crate::handlers::import::run_import;
 use crate::handlers::read::get_max_reply_bytes;
 use crate::handlers::transaction_work::{MAX_WORK_BYTES, TOO_MUCH_WORK, estimate_work_bytes};
 use crate::scripts::Scripts;
+use crate::security::{AuditEvent, AuditLog, OK_OUTCOME, PendingEvent};
 
 /// A reply above this size counts against the client buffers while it waits for its commit.
 const LARGE_REPLY_BYTES: usize = 4 * 1024;
@@ -93,6 +94,8 @@ pub(super) struct PendingReply {
     /// The request has an ID, so its reply is in the stored form.
     is_recorded: bool,
     memory: Option<Arc<ReplyMemory>>,
+    /// The erasures of the request's Lua scripts, of which its entry node does not know.
+    erasure: Option<Arc<Mutex<PendingEvent>>>,
 }
 
 impl PendingReply {
@@ -106,7 +109,11 @@ impl PendingReply {
         let memory = pool.map(|pool| {
             Arc::new(ReplyMemory { pool: pool.clone(), reservation: Mutex::new(None) })
         });
-        Self { protocol, is_transaction, is_recorded: request_id.is_some(), memory }
+        Self { protocol, is_transaction, is_recorded: request_id.is_some(), memory, erasure: None }
+    }
+
+    pub fn enable_audit(&mut self, log: &Arc<AuditLog>) {
+        self.erasure = Some(Arc::new(Mutex::new(PendingEvent { log: log.clone(), event: None })));
     }
 
     pub fn create_evaluator(
@@ -124,6 +131,7 @@ impl PendingReply {
             protocol: self.protocol,
             hasher,
             reply_memory: self.memory.clone(),
+            erasure: self.erasure.clone(),
         }
     }
 
@@ -131,10 +139,12 @@ impl PendingReply {
     pub fn is_plain(&self) -> bool {
         !self.is_recorded
             && self.memory.as_ref().is_none_or(|memory| memory.reservation.lock().is_none())
+            && self.erasure.as_ref().is_none_or(|erasure| erasure.lock().event.is_none())
     }
 
     /// Releases the reservation, and returns the engine's `reply` in the connection's protocol.
     pub fn finish_reply(self, reply: Vec<u8>) -> Vec<u8> {
+        self.erasure.iter().for_each(|erasure| erasure.lock().finish_event(OK_OUTCOME));
         if !self.is_recorded {
             return reply;
         }
@@ -157,6 +167,7 @@ pub(super) struct Evaluator {
     protocol: Protocol,
     hasher: KeyHasher,
     reply_memory: Option<Arc<ReplyMemory>>,
+    erasure: Option<Arc<Mutex<PendingEvent>>>,
     /// Present if a step runs a Lua script.
     scripts: Option<Arc<Scripts>>,
     earlier_runs: EarlierRuns,
@@ -173,12 +184,16 @@ impl Evaluator {
             false => ReplyWriter::new(&mut reply, self.protocol),
         };
         let mut writer = writer.with_max_reply_bytes(pool.map_or(usize::MAX, get_max_reply_bytes));
+        let mut erasure = None;
         if transaction.has_watch_failed() {
             writer.write_null_array();
         } else if pool.is_some_and(|pool| pool.get_used_bytes() >= pool.get_limit_bytes()) {
             writer.write_error(Failure::ClientBuffersFull.describe(0));
         } else {
-            self.run_steps(transaction, &mut writer);
+            erasure = self.run_steps(transaction, &mut writer);
+        }
+        if let Some(pending) = &self.erasure {
+            pending.lock().event = erasure.filter(|_| !transaction.is_refused());
         }
         if let Some(error) = transaction.take_block_refusal() {
             let failure = match error {
@@ -202,11 +217,19 @@ impl Evaluator {
         reply
     }
 
-    fn run_steps(&mut self, transaction: &mut Transaction, writer: &mut ReplyWriter<'_>) {
+    /// Returns the erasures of its Lua scripts, if the node has an audit log.
+    fn run_steps(
+        &mut self,
+        transaction: &mut Transaction,
+        writer: &mut ReplyWriter<'_>,
+    ) -> Option<AuditEvent> {
         let start_run = |scripts| ScriptRunner::start_run(scripts, &self.earlier_runs);
         let mut runner = match self.scripts.as_deref().map(start_run).transpose() {
             Ok(runner) => runner,
-            Err(reason) => return transaction.refuse_request(WriteError::TooLarge(reason)),
+            Err(reason) => {
+                transaction.refuse_request(WriteError::TooLarge(reason));
+                return None;
+            }
         };
         if self.is_transaction {
             writer.write_array_header(self.steps.len());
@@ -218,8 +241,7 @@ impl Evaluator {
             let is_full = start > writer.get_max_reply_bytes();
             let mut outcome = None;
             if let Some(runner) = runner.as_mut().filter(|_| step.command.is_script()) {
-                let call = ScriptCall::new(step.command, step.arguments.view());
-                outcome = Some(runner.run_on_keyspace(call, &mut keyspace, writer));
+                outcome = Some(runner.run_on_keyspace(step, &mut keyspace, writer));
             } else if !is_full || step.command.kind != CommandKind::Read {
                 step.run(&mut keyspace, writer);
             }
@@ -251,8 +273,6 @@ impl Evaluator {
                 break;
             }
         }
-        if let Some(runner) = runner {
-            runner.finish_run(&mut self.earlier_runs);
-        }
+        runner?.finish_run(&mut self.earlier_runs)
     }
 }

@@ -1,15 +1,17 @@
 //! Runs Lua scripts on a transaction, and decides which commands and keys they may use (U1, U2).
 
-use tierkv_commands::{Arguments, Command, CommandId, CommandKind, ReplyWriter, ScriptCall};
+use tierkv_commands::{Arguments, Command, CommandId, CommandKind, ReplyWriter};
 use tierkv_format::get_slot;
 use tierkv_lua::{Budget, Host, MAX_STEP_COUNT, Outcome, run_script};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 
-use super::evaluator::run_data_command;
+use super::evaluator::{Step, run_data_command};
 use super::keyspace::TransactionKeyspace;
+use super::script_caller::ScriptCaller;
 use crate::handlers::client::{DISPUTED_TIME_ERROR, run_stateless_command, write_time};
 use crate::handlers::transaction_work::estimate_work_bytes;
 use crate::scripts::Scripts;
+use crate::security::{AuditEvent, Denial, KeyDigest, KeyRights, list_erased_keys};
 
 /// A request runs once more for each level of undeclared keys that name other undeclared keys.
 const MAX_RUN_COUNT: u32 = 32;
@@ -27,6 +29,7 @@ pub(super) struct EarlierRuns {
     run_count: u32,
     step_count: u64,
     undeclared_bytes: usize,
+    has_logged_refusal: bool,
 }
 
 /// Runs the scripts of one run of a request, which share their limits.
@@ -34,11 +37,20 @@ pub(crate) struct ScriptRunner<'a> {
     scripts: &'a Scripts,
     budget: Budget,
     undeclared_bytes: usize,
+    /// Only the first refusal of a request is logged.
+    has_logged_refusal: bool,
+    erasure: Option<AuditEvent>,
 }
 
 impl<'a> ScriptRunner<'a> {
     pub fn new(scripts: &'a Scripts) -> Self {
-        Self { scripts, budget: Budget::default(), undeclared_bytes: 0 }
+        Self {
+            scripts,
+            budget: Budget::default(),
+            undeclared_bytes: 0,
+            has_logged_refusal: false,
+            erasure: None,
+        }
     }
 
     /// An error is the reason why the request must not run again.
@@ -46,20 +58,23 @@ impl<'a> ScriptRunner<'a> {
         scripts: &'a Scripts,
         earlier: &EarlierRuns,
     ) -> Result<Self, &'static str> {
-        let EarlierRuns { run_count, step_count, undeclared_bytes } = *earlier;
+        let EarlierRuns { run_count, step_count, undeclared_bytes, has_logged_refusal } = *earlier;
         if run_count >= MAX_RUN_COUNT
             || step_count > MAX_TOTAL_STEP_COUNT
             || undeclared_bytes > MAX_UNDECLARED_BYTES
         {
             return Err(UNDECLARED_KEYS_ERROR);
         }
-        Ok(Self { undeclared_bytes, ..Self::new(scripts) })
+        Ok(Self { undeclared_bytes, has_logged_refusal, ..Self::new(scripts) })
     }
 
-    pub(super) fn finish_run(self, earlier: &mut EarlierRuns) {
+    /// Returns the erasures of this run, if the node has an audit log.
+    pub(super) fn finish_run(self, earlier: &mut EarlierRuns) -> Option<AuditEvent> {
         earlier.run_count += 1;
         earlier.step_count += self.budget.get_step_count();
         earlier.undeclared_bytes = self.undeclared_bytes;
+        earlier.has_logged_refusal = self.has_logged_refusal;
+        self.erasure
     }
 
     pub fn run_without_keys(
@@ -68,25 +83,47 @@ impl<'a> ScriptRunner<'a> {
         arguments: Arguments<'_>,
         writer: &mut ReplyWriter<'_>,
     ) {
-        let mut host =
-            ScriptHost { scripts: self.scripts, keyspace: None, undeclared_bytes: &mut 0 };
-        run_script(ScriptCall::new(command, arguments), &mut host, &mut self.budget, writer);
+        self.run_call(command, arguments, None, writer);
     }
 
     pub(super) fn run_on_keyspace(
         &mut self,
-        call: ScriptCall<'_>,
+        step: &Step,
         keyspace: &mut TransactionKeyspace<'_, '_>,
         writer: &mut ReplyWriter<'_>,
     ) -> Outcome {
-        let Self { scripts, budget, undeclared_bytes } = self;
         let savepoint = keyspace.transaction.create_savepoint();
-        budget.add_steps(savepoint.get_key_count() as u64 * SAVEPOINT_STEPS_PER_KEY);
-        let mut host = ScriptHost { scripts, keyspace: Some(keyspace), undeclared_bytes };
-        let outcome = run_script(call, &mut host, budget, writer);
+        self.budget.add_steps(savepoint.get_key_count() as u64 * SAVEPOINT_STEPS_PER_KEY);
+        let outcome = self.run_call(step.command, step.arguments.view(), Some(keyspace), writer);
         if outcome == Outcome::Failed && !is_bug_planted("failed_script_keeps_writes") {
             record_probe("server.script_rolled_back");
             keyspace.transaction.roll_back(savepoint);
+        }
+        outcome
+    }
+
+    fn run_call(
+        &mut self,
+        command: &Command,
+        arguments: Arguments<'_>,
+        keyspace: Option<&mut TransactionKeyspace<'_, '_>>,
+        writer: &mut ReplyWriter<'_>,
+    ) -> Outcome {
+        let (call, caller) = ScriptCaller::split_call(command, arguments);
+        let mut host = ScriptHost {
+            scripts: self.scripts,
+            caller,
+            rights: KeyRights::decode_rights(caller.encoded_rights)
+                .filter(|_| !is_bug_planted("script_ignores_rights")),
+            keyspace,
+            undeclared_bytes: &mut self.undeclared_bytes,
+            has_logged_refusal: &mut self.has_logged_refusal,
+            erased_keys: Vec::new(),
+        };
+        let outcome = run_script(call, &mut host, &mut self.budget, writer);
+        if outcome != Outcome::Failed && !host.erased_keys.is_empty() {
+            let create_event = || caller.create_audit_event("del", Vec::new());
+            self.erasure.get_or_insert_with(create_event).key_digests.extend(host.erased_keys);
         }
         outcome
     }
@@ -94,9 +131,14 @@ impl<'a> ScriptRunner<'a> {
 
 struct ScriptHost<'a, 'k, 't> {
     scripts: &'a Scripts,
+    caller: ScriptCaller<'a>,
+    rights: Option<KeyRights>,
     /// Absent if the request has no key, and so no slot.
     keyspace: Option<&'a mut TransactionKeyspace<'k, 't>>,
     undeclared_bytes: &'a mut usize,
+    has_logged_refusal: &'a mut bool,
+    /// Empty without an audit log.
+    erased_keys: Vec<KeyDigest>,
 }
 
 impl Host for ScriptHost<'_, '_, '_> {
@@ -112,11 +154,23 @@ impl Host for ScriptHost<'_, '_, '_> {
         {
             return Err("ERR This command is not allowed from script");
         }
+        self.check_rights(command, arguments).map_err(Denial::get_message)?;
         command.get_keys(arguments).try_for_each(|key| match &self.keyspace {
             None => Err("ERR a script that uses keys must declare one, which selects its slot"),
             Some(keyspace) if get_slot(key) == keyspace.transaction.get_slot() => Ok(()),
             Some(_) => Err("ERR Script attempted to access keys that do not hash to the same slot"),
         })
+    }
+
+    fn report_refusal(&mut self, command: &Command, arguments: Arguments<'_>) {
+        if let Some(log) = &self.scripts.audit_log
+            && let Err(denial) = self.check_rights(command, arguments)
+            && !std::mem::replace(self.has_logged_refusal, true)
+        {
+            let digests = Vec::from_iter(denial.get_key().map(|key| log.compute_digest(key)));
+            let event = self.caller.create_audit_event(command.name, digests);
+            log.record_refusal(event.user.clone().as_ref(), "NOPERM", || event);
+        }
     }
 
     fn run_command(
@@ -140,6 +194,10 @@ impl Host for ScriptHost<'_, '_, '_> {
             }
         }
         run_data_command(command, arguments, keyspace, writer);
+        if let Some(log) = &self.scripts.audit_log {
+            let keys = list_erased_keys(command, arguments, &self.scripts.engine);
+            self.erased_keys.extend(keys.map(|key| log.compute_digest(key)));
+        }
         let row_bytes = std::mem::take(&mut keyspace.max_row_bytes);
         (!keyspace.transaction.is_refused())
             .then(|| estimate_work_bytes(command, arguments, row_bytes))
@@ -151,6 +209,16 @@ impl Host for ScriptHost<'_, '_, '_> {
 }
 
 impl ScriptHost<'_, '_, '_> {
+    fn check_rights<'a>(
+        &self,
+        command: &Command,
+        arguments: Arguments<'a>,
+    ) -> Result<(), Denial<'a>> {
+        let check =
+            |rights: &KeyRights| rights.check_command(command, arguments, &self.scripts.engine);
+        self.rights.as_ref().map_or(Ok(()), check)
+    }
+
     fn run_keyless_command(
         &mut self,
         id: CommandId,

@@ -7,6 +7,7 @@ mod prefault;
 mod reload;
 mod resident_memory;
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use tierkv_cluster::UdpNetwork;
 use tierkv_node::node::Node;
 use tierkv_runtime::{Env, EventLoops, TaskClass};
 use tierkv_s3::S3Backend;
-use tierkv_server::Listeners;
+use tierkv_server::{AuditFile, Listeners};
 use tokio::signal::unix::{SignalKind, signal};
 
 use self::config::ServeConfig;
@@ -45,7 +46,7 @@ pub fn run_serve(
     read_settings: SettingsReader,
 ) -> Result<()> {
     let options = args.options;
-    let config = options.create_config(settings.clone())?;
+    let mut config = options.create_config(settings.clone())?;
     if args.print_config {
         let entries =
             settings.into_iter().map(|(flag, value)| (flag.replace('-', "_"), value.into()));
@@ -56,6 +57,11 @@ pub fn run_serve(
         tracing::warn!(variable, "ignoring a variable that names no setting");
     }
     disable_core_dumps()?;
+    let open_audit_file = |path: &Path| {
+        AuditFile::open(path).with_context(|| format!("cannot open audit_log {}", path.display()))
+    };
+    let audit_file = options.audit_log.as_deref().map(open_audit_file).transpose()?;
+    config.node.server.audit_file = audit_file.clone();
     resident_memory::configure_allocator(&config.budget);
     let loops = EventLoops::start(config.network.thread_count)?;
     for index in 0..loops.get_loop_count() {
@@ -66,6 +72,7 @@ pub fn run_serve(
     let stall_duration = args.disk_stall_on_signal;
     let node = run_node(loops.clone(), &options, config, read_settings, log_level, stall_duration);
     let result = runtime.block_on(node);
+    audit_file.iter().for_each(|file| file.close_file());
     // Tasks still use the timers of other threads, and a hung disk must not delay the exit.
     std::mem::forget((runtime, loops));
     result

@@ -1,0 +1,129 @@
+//! `max_commands_per_second`, and the metrics of each user.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tierkv_server::Port;
+use tokio::time::{Instant, sleep};
+
+use crate::access_rules::{connect_as, load_users};
+use crate::harness::{Deployment, Node, wait_until};
+
+fn create_deployment() -> Deployment {
+    let mut deployment = Deployment::default();
+    deployment.server_config.users = load_users(&[
+        ("free", "role = 'write'; read_prefixes = ['k']"),
+        ("fast", "role = 'write'; max_commands_per_second = 1000"),
+        ("slow", "role = 'write'; max_commands_per_second = 1"),
+    ]);
+    deployment
+}
+
+/// Returns the milliseconds that `count` reads take on a new connection.
+async fn time_reads(node: &Node, port: Port, user: &str, count: usize) -> u128 {
+    let (mut client, start_time) = (connect_as(node, port, user).await, Instant::now());
+    client.check_pipeline(&vec![("GET k", "$null"); count]).await;
+    start_time.elapsed().as_millis()
+}
+
+#[tokio::test(start_paused = true)]
+async fn connections_of_a_user_share_its_rate_and_slow_nobody_else() {
+    let [node] = create_deployment().start_nodes().await;
+    time_reads(&node, Port::Proxy, "free", 1).await;
+    let ports = [Port::Cluster, Port::Proxy, Port::Shard];
+    let limited = join_all(ports.map(|port| time_reads(&node, port, "fast", 2000)));
+    let unlimited = async {
+        sleep(Duration::from_secs(1)).await;
+        time_reads(&node, Port::Proxy, "free", 2000).await
+    };
+    let (durations_ms, unlimited_ms) = tokio::join!(limited, unlimited);
+    // The first 1,000 commands are the burst.
+    assert!((4990..5100).contains(durations_ms.iter().max().unwrap()), "{durations_ms:?}");
+    assert!(unlimited_ms < 50, "{unlimited_ms}");
+    let status = &node.server.get_status()["user"];
+    assert!(status["delays_total"]["fast"].as_u64() > Some(0));
+    assert_eq!(status["delays_total"]["free"], 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_connections_hold_no_tokens() {
+    let ([node], mut clients) = (create_deployment().start_nodes().await, Vec::new());
+    time_reads(&node, Port::Proxy, "free", 1).await;
+    let start_time = Instant::now();
+    for _ in 0..900 {
+        clients.push(connect_as(&node, Port::Proxy, "fast").await);
+        assert_eq!(clients.last_mut().unwrap().call("PING").await, "+PONG");
+    }
+    assert_eq!(start_time.elapsed(), Duration::ZERO);
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_beyond_the_rate_are_slowed_and_do_not_fail() {
+    let nodes: [_; 2] = create_deployment().start_nodes().await;
+    let mut client = connect_as(&nodes[0], Port::Proxy, "fast").await;
+    let commands = Vec::from_iter(
+        (0..4000).flat_map(|index| [format!("SET k{index} 1"), format!("GET k{index}")]),
+    );
+    let start_time = Instant::now();
+    for expected_ms in [7000, 15_000] {
+        let replies = client.run_pipeline(&commands).await;
+        assert!(replies.chunks(2).all(|pair| pair == ["+OK", "$1"]));
+        let elapsed_ms = start_time.elapsed().as_millis();
+        assert!(elapsed_ms.abs_diff(expected_ms) < 100, "{elapsed_ms} ms, not {expected_ms}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn debt_is_limited_but_separates_no_expiry_from_its_write() {
+    let [node] = create_deployment().start_nodes().await;
+    let mut client = connect_as(&node, Port::Proxy, "slow").await;
+    let mut steps = vec![("SET k 1", "+OK"); 11];
+    steps.extend([("EXPIRE k 100", ":1"), ("SET k 2", "-UNAVAILABLE a write did not start")]);
+    client.check_pipeline(&steps).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn waiting_connection_delays_no_planned_move() {
+    let deployment = create_deployment();
+    let [node] = deployment.start_nodes().await;
+    let mut client = connect_as(&node, Port::Cluster, "slow").await;
+    client.send(&Vec::from_iter((0..100).map(|index| format!("GET k{index}")))).await;
+    sleep(Duration::from_secs(20)).await;
+    let (new_node, mut reader) =
+        (deployment.start_node(1).await, connect_as(&node, Port::Proxy, "free").await);
+    let reads = Vec::from_iter((0..20).map(|index| format!("GET k{index}")));
+    let read_continuously = async {
+        loop {
+            let start_time = Instant::now();
+            assert!(reader.run_pipeline(&reads).await.iter().all(|reply| reply == "$null"));
+            assert!(
+                start_time.elapsed() < Duration::from_millis(400),
+                "{:?}",
+                start_time.elapsed()
+            );
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    let has_moved = || new_node.cluster.list_owned_namespaces().len() == 2;
+    tokio::select! { biased; () = wait_until(has_moved) => {}, () = read_continuously => {} }
+}
+
+#[tokio::test(start_paused = true)]
+async fn entry_node_counts_the_commands_and_errors_of_each_user() {
+    let nodes: [_; 2] = create_deployment().start_nodes().await;
+    let mut client = connect_as(&nodes[0], Port::Proxy, "free").await;
+    let key = format!("k{}", nodes[1].find_owned_key());
+    let (erase, write) = (format!("ERASE {key}"), format!("INCR {key}"));
+    for command in ["GET k", "GET other", "GET", &erase] {
+        client.call(command).await;
+    }
+    nodes[1].cut_off_store();
+    client.check_pipeline(&[(&format!("{write}2"), "-")]).await;
+    let metrics = nodes[0].server.render_metrics();
+    for (name, expected) in [("commands", 6), ("errors", 3), ("denials", 1)] {
+        let line = format!("tierkv_user_{name}_total{{user=\"free\"}} ");
+        let value = metrics.lines().find_map(|text| text.strip_prefix(&line)?.parse::<f64>().ok());
+        assert_eq!(value, Some(expected.into()), "{line}");
+    }
+    assert_eq!(nodes[1].server.get_status()["user"]["commands_total"]["free"], 0);
+}
