@@ -177,6 +177,8 @@ impl Server {
                 join(accept_links(worker.clone(), network), driver).map(drop),
             ),
             cached_links: vec![None; self.slot_map.get_namespace_count().into()].into(),
+            hedge_policy: Mutex::default(),
+            replica_rounds: Default::default(),
             server: self.clone(),
             routes,
             metrics,

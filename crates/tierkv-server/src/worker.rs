@@ -14,10 +14,11 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::buffer_pool::BufferPool;
 use crate::connection::{
-    CachedLink, Commit, Connection, PlainTransport, PollMonitor, ReadScheduler, ThroughputWindow,
-    Transport, WriteScheduler,
+    CachedLink, Commit, Connection, HedgePolicy, PlainTransport, PollMonitor, ReadScheduler,
+    ThroughputWindow, Transport, WriteScheduler,
 };
 use crate::failure::{Failure, Redirect};
+use crate::handlers::ReplicaRounds;
 use crate::link::LinkTable;
 use crate::monitoring::WorkerMetrics;
 use crate::server::{CONNECTION_LIMIT_REPLY, Server};
@@ -51,6 +52,8 @@ pub struct Worker {
     /// By namespace.
     pub(crate) cached_links: Mutex<Vec<Option<CachedLink>>>,
     pub(crate) links: Mutex<LinkTable>,
+    pub(crate) hedge_policy: Mutex<HedgePolicy>,
+    pub(crate) replica_rounds: ReplicaRounds,
     pub(crate) _link_listener: Task<()>,
 }
 

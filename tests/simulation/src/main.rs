@@ -103,7 +103,9 @@ fn main() -> ExitCode {
     let bug = arguments.bug.map(|name| &*name.leak());
     let run_seed = |seed| {
         if arguments.request_path {
-            return run_workload(seed, Workload::draw(seed), bug);
+            let workload = Workload::draw(seed);
+            let workload = if arguments.replicas { workload.with_hedges(seed) } else { workload };
+            return run_workload(seed, workload, bug);
         }
         let mut parameters = Parameters::draw(seed);
         parameters.fault_kinds = arguments.faults.clone().unwrap_or(parameters.fault_kinds);

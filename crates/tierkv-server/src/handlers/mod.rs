@@ -18,6 +18,7 @@ mod lost_watches;
 mod proxy;
 pub(crate) mod read;
 mod read_transaction;
+mod replica;
 mod scripts;
 mod topology;
 mod transaction;
@@ -42,6 +43,7 @@ pub(crate) use self::forwarded::LinkWatches;
 use self::library::Library;
 use self::lost_watches::WatchGuard;
 use self::proxy::Proxy;
+pub(crate) use self::replica::{ReplicaRounds, start_replica_batch};
 use self::scripts::{ScriptLookup, find_script_command};
 use self::transaction::{OpenTransaction, WatchedKeys};
 use crate::connection::{

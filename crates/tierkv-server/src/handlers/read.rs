@@ -261,15 +261,7 @@ pub(crate) async fn finish_read(
         read =
             guard.get_namespace().limit_read(read, cost.read_count, cost.request_bytes, deadline);
     }
-    let render_reply = |snapshot: &Snapshot| {
-        let mut reply = create_reply_buffer(count_value_bytes(snapshot));
-        let max_bytes = get_max_reply_bytes(&worker.server.client_memory);
-        render(
-            snapshot,
-            &mut ReplyWriter::new(&mut reply, protocol).with_max_reply_bytes(max_bytes),
-        );
-        reply
-    };
+    let render_reply = |snapshot: &Snapshot| render_snapshot(&worker, protocol, snapshot, &render);
     let is_same_reply =
         |left: &Snapshot, right: &Snapshot| render_reply(left) == render_reply(right);
     let result = match (read, deadlines.backlog) {
@@ -310,6 +302,19 @@ pub(crate) async fn finish_read(
         return Err(Failure::ClientBuffersFull);
     }
     Ok(render_reply(&snapshot))
+}
+
+/// Returns the output of `render`.
+pub(super) fn render_snapshot(
+    worker: &Worker,
+    protocol: Protocol,
+    snapshot: &Snapshot,
+    render: impl Fn(&Snapshot, &mut ReplyWriter<'_>),
+) -> Vec<u8> {
+    let mut reply = create_reply_buffer(count_value_bytes(snapshot));
+    let max_bytes = get_max_reply_bytes(&worker.server.client_memory);
+    render(snapshot, &mut ReplyWriter::new(&mut reply, protocol).with_max_reply_bytes(max_bytes));
+    reply
 }
 
 #[inline]

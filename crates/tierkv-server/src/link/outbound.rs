@@ -15,7 +15,7 @@ use super::driver::LinkWaker;
 use super::framing::{FrameQueue, RequestTrailer, ResponseTrailer};
 use super::handshake::CONNECT_TIMEOUT;
 use super::{LinkError, LinkEvent, LinkVersion, ResponseSink};
-use crate::connection::WitnessCache;
+use crate::connection::{SilenceDetector, WitnessCache};
 use crate::worker::Worker;
 
 /// Caps the estimate of the round-trip time, which grows while a link is idle.
@@ -78,6 +78,7 @@ pub(crate) struct Link {
     pub process_id: u64,
     pub version: LinkVersion,
     pub witness_cache: WitnessCache,
+    pub silence: Arc<SilenceDetector>,
     pub(super) creation_time: Instant,
     pub(super) waker: Arc<LinkWaker>,
     clock_origin: Instant,
@@ -98,6 +99,7 @@ impl Link {
             process_id: peer.identity.process_id,
             version,
             witness_cache: WitnessCache::default(),
+            silence: Arc::default(),
             creation_time,
             waker,
             clock_origin: worker.server.start_time,

@@ -138,6 +138,14 @@ define_statistics! {
         read_batches_behind_writes_total: u64 => Counter,
         /// Forwarded messages that were repeated because the owner's witnesses did not confirm them.
         failed_entry_rounds_total: u64 => Counter,
+        /// Reads that this node also sent to a replica, because their owner was late or silent.
+        hedged_reads_total: u64 => Counter,
+        /// Hedged reads whose reply came from the replica.
+        hedged_reads_won_total: u64 => Counter,
+        /// Hedged reads that the replica refused, or that were lost with its link.
+        hedged_reads_refused_total: u64 => Counter,
+        /// Late reads that got no hedge, because hedges had used up their 5% of all reads.
+        hedges_over_budget_total: u64 => Counter,
         /// How often flow control made a connection wait before a write.
         write_delays_total_by_cause: BTreeMap<WriteDelay, u64>
             => Counter.with_name("write_delays_total").with_label("cause"),
@@ -190,6 +198,10 @@ impl WorkerMetrics {
         total.superseded_writes_total += counters.superseded_writes_total;
         total.read_batches_behind_writes_total += counters.read_batches_behind_writes_total;
         total.failed_entry_rounds_total += counters.failed_entry_rounds_total;
+        total.hedged_reads_total += counters.hedged_reads_total;
+        total.hedged_reads_won_total += counters.hedged_reads_won_total;
+        total.hedged_reads_refused_total += counters.hedged_reads_refused_total;
+        total.hedges_over_budget_total += counters.hedges_over_budget_total;
         for cause in WriteDelay::ALL {
             *total.write_delays_total_by_cause.entry(cause).or_default() +=
                 counters.write_delays_total_by_cause.get(&cause).unwrap_or(&0);

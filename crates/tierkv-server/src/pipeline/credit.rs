@@ -32,7 +32,7 @@ pub(super) struct Credit {
 
 impl Credit {
     #[inline]
-    fn get_estimate_bytes(&self) -> usize {
+    pub fn get_estimate_bytes(&self) -> usize {
         MIN_CREDIT_BYTES.max(self.reply_bytes + self.reply_bytes / 16)
     }
 

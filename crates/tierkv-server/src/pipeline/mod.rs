@@ -12,6 +12,7 @@
 mod command;
 mod credit;
 mod deadlines;
+mod hedges;
 mod order;
 mod outcome;
 #[cfg(test)]
@@ -31,6 +32,7 @@ use self::command::State;
 pub(crate) use self::command::{Access, Command, CommandNumber};
 use self::credit::Credit;
 pub(crate) use self::credit::{CreditLimits, MIN_CREDIT_BYTES};
+pub(crate) use self::hedges::ReadGroup;
 pub(crate) use self::order::{Check, Destination, Environment};
 pub(crate) use self::outcome::{Outcome, Refusal};
 use crate::failure::Failure;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tierkv_cluster::NetworkFaults;
+use tierkv_format::FeatureSet;
 use tierkv_server::Port;
 use tierkv_store::{Fault, FaultRule, Method};
 use tokio::time::{Instant, sleep, timeout};
@@ -256,7 +257,8 @@ async fn client_read_timeout_does_not_count_the_wait_for_the_client() {
 
 #[tokio::test(start_paused = true)]
 async fn read_of_a_silent_owner_beside_a_large_reply_fails_within_two_seconds() {
-    let deployment = create_cold_deployment();
+    // A replica would answer the read.
+    let deployment = Deployment { features: FeatureSet::EMPTY, ..create_cold_deployment() };
     let [entry, owner, other] = start_distant_nodes(&deployment, 1).await;
     let (key, large_key) = (owner.find_owned_key(), other.find_owned_key());
     let mut client = entry.connect_to_port(Port::Proxy);

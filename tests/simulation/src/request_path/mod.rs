@@ -7,6 +7,7 @@ mod model;
 mod pipelines;
 mod ports;
 mod read_order;
+mod read_streams;
 mod scans;
 mod workload;
 
@@ -52,6 +53,9 @@ async fn run_clients(run: Arc<Run>) {
     let world = &run.world;
     world.start_nodes();
     world.wait_until_converged().await;
+    if world.parameters.has_replicas {
+        sleep(crate::REPLICA_START_TIME).await;
+    }
     scans::write_scanned_keys(&run).await;
     let _memory_check = world.spawn(check_client_memory(run.clone()));
     let other_clients = [
@@ -59,10 +63,12 @@ async fn run_clients(run: Arc<Run>) {
         world.spawn(ports::check_ports(run.clone())),
         world.spawn(read_order::check_read_order(run.clone())),
     ];
+    let streams = (world.parameters.has_replicas)
+        .then(|| world.spawn(read_streams::check_read_streams(run.clone())));
     let start_client = |_| world.spawn(pipelines::run_client(run.clone()));
     let clients = Vec::from_iter((0..run.workload.client_count).map(start_client));
     nemesis::inject_faults(world, &run.stop).await;
-    join_all(other_clients).await;
+    join_all(other_clients.into_iter().chain(streams)).await;
     let models = join_all(clients).await;
     crate::memory::check_queues_drain(world).await;
     for model in models.into_iter().flatten() {

@@ -103,6 +103,17 @@ impl Workload {
         }
     }
 
+    /// Adds replicas, short stalls, and clients that check the order of hedged reads. In two seeds of three,
+    /// a commit is faster than most stalls.
+    pub fn with_hedges(self, seed: u64) -> Self {
+        let mut parameters = self.parameters.with_replicas();
+        if !seed.is_multiple_of(3) {
+            parameters.store_latency = Latency::Fixed(Duration::from_millis(1));
+            parameters.node.engine.commit_interval = Duration::ZERO.into();
+        }
+        Self { parameters, ..self }
+    }
+
     /// A peak may be a fifth above the limit, and each connection can always run one command.
     pub(super) fn get_max_client_bytes(&self) -> usize {
         let command_bytes = self.max_command_key_count * self.value_bytes;

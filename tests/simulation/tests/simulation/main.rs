@@ -13,6 +13,7 @@ mod erasure;
 mod following_logs;
 mod forwarding_order;
 mod heap;
+mod hedges;
 mod identity;
 mod ingest;
 mod keyspace;

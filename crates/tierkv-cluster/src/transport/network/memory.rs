@@ -120,6 +120,10 @@ impl MemoryNetwork {
         self.0.lock().sender_faults.insert(source, faults);
     }
 
+    pub fn clear_sender_faults(&self) {
+        self.0.lock().sender_faults.clear();
+    }
+
     /// Drops everything that node `source` sends to node `destination`.
     pub fn block_link(&self, source: SocketAddr, destination: SocketAddr) {
         self.0.lock().blocked_links.insert((source, destination));

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 pub(crate) use self::slot_reservations::SlotReservations;
 use self::stream::{Stream, StreamKey};
 use super::forwarding::LegacyHandler;
-use crate::handlers::LinkWatches;
+use crate::handlers::{LinkWatches, start_replica_batch};
 use crate::link::{
     BatchHeader, ClockOffset, InboundLink, InboundRequest, LinkFence, LinkVersion, RequestHandler,
 };
@@ -166,6 +166,15 @@ struct LinkHandler {
 impl RequestHandler for LinkHandler {
     fn handle_request(&mut self, request: InboundRequest, _: &mut Context<'_>) {
         let InboundRequest { number, body, clock_offset } = request;
+        if BatchHeader::decode_from(&mut &body[..]).is_some_and(|h| h.replica_scope.is_some()) {
+            let link = self.link.clone();
+            return start_replica_batch(&self.executor.origin.worker, body.to_vec(), move |body| {
+                InboundLink::send_response(&link, number, |output| {
+                    output.extend_from_slice(&body);
+                    true
+                });
+            });
+        }
         self.executor.execute_batch(number, &body, clock_offset, &mut self.link);
     }
 

@@ -69,7 +69,7 @@ impl Flights {
     }
 
     /// A batch that only joins a stream has needed no route, and takes the link of an earlier one.
-    fn find_link(&self, link_id: u64, used_links: &UsedLinks) -> Arc<Link> {
+    pub fn find_link(&self, link_id: u64, used_links: &UsedLinks) -> Arc<Link> {
         let used_links = used_links.iter().filter(|(used, ..)| used.link_id == link_id);
         let running_links = self.running.iter().filter_map(|(_, flight)| flight.link.as_ref());
         let mut links = used_links.map(|(_, _, link)| link).chain(running_links);
@@ -91,6 +91,7 @@ impl Forwarder {
             let link = (batch.link_id != LOCAL_LINK_ID)
                 .then(|| self.flights.find_link(batch.link_id, used_links));
             has_local_batch |= link.is_none();
+            link.iter().for_each(|link| self.hedges.record_batch(&batch, link, now));
             self.send_batch(batch, link, state, now);
         }
         has_local_batch

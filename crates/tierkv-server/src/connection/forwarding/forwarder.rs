@@ -12,6 +12,7 @@ use tokio::time::{Instant, Sleep, sleep_until};
 
 use super::destinations::{NodeEnvironment, UsedLinks};
 use super::flights::Flights;
+use super::hedging::Hedges;
 use super::merge::{Merge, SplitCommand};
 use super::remote_watch::RemoteWatch;
 use super::request_log::{RequestLog, StoredRequest};
@@ -83,6 +84,7 @@ pub(crate) struct Forwarder {
     pub(super) client_id: u64,
     pub(super) pipeline: Pipeline<Part>,
     pub(super) flights: Flights,
+    pub(super) hedges: Hedges,
     /// By sequence number.
     pub(super) split_commands: BTreeMap<u64, SplitCommand>,
     /// The memory of the parts and of `split_commands`, outside `pipeline`.
@@ -103,6 +105,7 @@ impl Forwarder {
             client_id,
             pipeline: Pipeline::default(),
             flights: Flights::default(),
+            hedges: Hedges::default(),
             split_commands: BTreeMap::new(),
             heap_bytes: 0,
             unaccepted_bytes: 0,
@@ -122,7 +125,7 @@ impl Forwarder {
 
     #[inline]
     pub fn is_idle(&self) -> bool {
-        self.pipeline.is_empty() && self.flights.is_empty()
+        self.pipeline.is_empty() && self.flights.is_empty() && self.hedges.is_empty()
     }
 
     /// Includes the credit for replies that have not arrived.
@@ -160,6 +163,7 @@ impl Forwarder {
             self.pipeline.add_started_command(command);
         } else {
             self.unaccepted_bytes += command.payload.request.get_length();
+            self.hedges.has_new_command = true;
             self.pipeline.add_command(command);
         }
     }
@@ -196,6 +200,9 @@ impl Forwarder {
             }
             is_answered
         });
+        if self.pipeline.is_empty() {
+            self.hedges.reset();
+        }
         for (sequence, refusal) in recalled {
             record_probe("server.local_command_recalled");
             let number = self.pipeline.find_number(|part| part.sequence < sequence);
@@ -214,6 +221,7 @@ impl Forwarder {
         let now = Instant::now();
         state.replies.max_held_bytes = state.limits.reply_bytes;
         let mut has_progress = self.poll_responses(context, state, now)?;
+        has_progress |= self.poll_hedges(context, state, now);
         if std::mem::replace(&mut self.was_checking_close, state.gate.needs_close_check()) {
             self.pipeline.request_pass();
         }
@@ -233,6 +241,7 @@ impl Forwarder {
             used_links: &mut used_links,
         });
         has_progress |= self.send_batches(state, &used_links, now);
+        has_progress |= self.send_hedges(state, now);
         if self.pipeline.has_waiting_command() {
             has_progress |= state.replies.release_eagerly();
         }
@@ -247,7 +256,8 @@ impl Forwarder {
     #[inline]
     fn poll_timer(&mut self, context: &mut Context<'_>, worker: &Worker, now: Instant) -> bool {
         let read_timeout = worker.server.config.read_timeout.get();
-        let Some(deadline) = self.pipeline.get_next_deadline(read_timeout) else { return false };
+        let deadlines = [self.pipeline.get_next_deadline(read_timeout), self.hedges.pass_time];
+        let Some(deadline) = deadlines.into_iter().flatten().min() else { return false };
         let timer = self.timer.get_or_insert_with(|| Box::pin(sleep_until(deadline)));
         // An early wake-up is harmless, and cheaper than moving the timer for each fetch.
         if timer.deadline() <= now || timer.deadline() > deadline {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::task::{Context, Poll};
 
 use futures::{FutureExt, StreamExt};
@@ -36,6 +37,7 @@ impl Forwarder {
             match (link.witness_cache.poll_round(state.worker, &mut flight.round, context), event) {
                 (_, LinkEvent::Failed(error)) => self.end_flight(key, Some(error), state, now),
                 (Poll::Ready(is_confirmed), LinkEvent::Response { body, is_final }) => {
+                    link.silence.record_response();
                     let body = convert_response(link.version, body, &flight.legacy_numbers);
                     self.apply_response(key, &body, is_final, is_confirmed, state, now);
                 }
@@ -113,19 +115,7 @@ impl Forwarder {
                 Outcome::Completed(range)
                     if self.pipeline.try_finish_command(number, true, now) =>
                 {
-                    match *self.set_accepted(number, true) {
-                        Part { sequence, index: None, .. } => {
-                            state.replies.receive_reply(sequence, body, &mut body_key, range)
-                        }
-                        Part { sequence, .. } => {
-                            if sequence == state.replies.get_first_sequence()
-                                && !state.replies.has_released_failure
-                            {
-                                self.progress_time = now;
-                            }
-                            self.finish_split_part(number, Ok(&body[range]), state)
-                        }
-                    }
+                    self.deliver_reply(number, body, &mut body_key, range, state, now)
                 }
                 Outcome::Failed(failure)
                     if self.pipeline.try_finish_command(number, failure.may_apply(), now) =>
@@ -148,6 +138,33 @@ impl Forwarder {
                 if self.pipeline.is_in_flight(&batch, number) {
                     self.set_accepted(number, true);
                 }
+            }
+        }
+    }
+
+    /// Delivers the reply of a command that the pipeline has finished. It is `range` of the response
+    /// `body`, and `body_key` is `None` for the first reply of that.
+    #[inline(always)]
+    pub(super) fn deliver_reply(
+        &mut self,
+        number: CommandNumber,
+        body: &[u8],
+        body_key: &mut Option<u32>,
+        range: Range<usize>,
+        state: &mut ConnectionState<'_>,
+        now: Instant,
+    ) {
+        match *self.set_accepted(number, true) {
+            Part { sequence, index: None, .. } => {
+                state.replies.receive_reply(sequence, body, body_key, range)
+            }
+            Part { sequence, .. } => {
+                if sequence == state.replies.get_first_sequence()
+                    && !state.replies.has_released_failure
+                {
+                    self.progress_time = now;
+                }
+                self.finish_split_part(number, Ok(&body[range]), state)
             }
         }
     }
@@ -203,6 +220,7 @@ impl Forwarder {
 
     pub(super) fn refuse_command(&mut self, number: CommandNumber, refusal: Refusal, now: Instant) {
         self.set_accepted(number, false);
+        self.hedges.needs_pass |= refusal.is_unrouted();
         self.pipeline.refuse_command(number, refusal, now);
     }
 

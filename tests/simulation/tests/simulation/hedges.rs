@@ -1,0 +1,141 @@
+//! Reads that entry nodes hedge to replicas: their order, and the latency of fetches through faults.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tierkv_server::Port;
+use tierkv_simulation::client::Client;
+use tierkv_simulation::failure::Check;
+use tierkv_simulation::parameters::Parameters;
+use tierkv_simulation::request_path::{Workload, run_workload};
+use tierkv_simulation::resp::Reply;
+use tierkv_simulation::run_scenario;
+use tierkv_simulation::world::World;
+use tierkv_store::Fault;
+use tokio::time::{Instant, sleep};
+
+use crate::stage::{SECOND, Stage, create_parameters, expect_success};
+
+const SEED_COUNT: u64 = 40;
+const MAX_SEED_COUNT: u64 = 400;
+const ROW_COUNT: usize = 60;
+/// The fetches before this one fill the replicas' caches.
+const FAULT_INDEX: usize = 50;
+
+#[test]
+fn hedged_reads_keep_the_order_of_their_connection() {
+    let mut won_count = 0;
+    for seed in 0..SEED_COUNT {
+        let report = run_workload(seed, Workload::draw(seed).with_hedges(seed), None);
+        expect_success(seed, &report);
+        won_count += report.probe_counts.get("server.hedge_won").unwrap_or(&0);
+    }
+    assert!(won_count > 10 * SEED_COUNT, "replicas answered {won_count} hedges");
+}
+
+#[test]
+fn seeds_detect_each_planted_bug() {
+    let run = |seed, bug| {
+        let mut workload = Workload { client_count: 0, ..Workload::draw(seed).with_hedges(seed) };
+        workload.parameters.fault_kinds.clear();
+        run_workload(seed, workload, bug)
+    };
+    for bug in [
+        "hedge_passes_write",
+        "hedge_follows_owner_reply",
+        "owner_reply_follows_hedge",
+        "hedge_joins_started_round",
+    ] {
+        let is_detected = |seed: &u64| {
+            run(*seed, Some(bug)).failure.is_some_and(|failure| failure.check == Check::History)
+        };
+        let seed =
+            (0..MAX_SEED_COUNT).find(is_detected).unwrap_or_else(|| panic!("{bug} survives"));
+        println!("{bug}: seed {seed}");
+        expect_success(seed, &run(seed, None));
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+enum OwnerFault {
+    Kill,
+    Freeze,
+    CutOff,
+}
+
+/// Returns a fetch with each kind of read, and its replies.
+fn create_fetch() -> (Vec<String>, Vec<Reply>) {
+    let get_value = |index: usize| Reply::Text(index.to_string());
+    let (mut commands, mut replies): (Vec<_>, Vec<_>) = (0..ROW_COUNT)
+        .flat_map(|index| {
+            [
+                (format!("GET s{index}"), get_value(index)),
+                (format!("HMGET h{index} a b"), Reply::Array(vec![get_value(index), Reply::Null])),
+                (format!("ZCOUNT {{s{index}}}z 0 9"), Reply::Integer(1)),
+                (format!("GET absent{index}"), Reply::Null),
+            ]
+        })
+        .unzip();
+    commands.push((0..ROW_COUNT).fold("MGET".into(), |text, index| format!("{text} s{index}")));
+    replies.push(Reply::Array((0..ROW_COUNT).map(get_value).collect()));
+    (commands, replies)
+}
+
+async fn fetch_through_fault(world: Arc<World>, fault: OwnerFault, has_outage: bool) {
+    world.start_nodes();
+    world.wait_until_converged().await;
+    let owner = world.find_owner(0).unwrap();
+    let others = (0..world.machines.len()).filter(|index| *index != owner).collect();
+    let mut stage = Stage { world: world.clone(), client: Client::new(&world), owner, others };
+    let entry = world.get_process(stage.others[0]);
+    stage.client.port = stage.client.random.choose(&[Port::Proxy, Port::Shard]);
+    let writes = Vec::from_iter((0..ROW_COUNT).flat_map(|index| {
+        [
+            format!("SET s{index} {index}"),
+            format!("HSET h{index} a {index}"),
+            format!("ZADD {{s{index}}}z 1 member"),
+        ]
+    }));
+    stage.client.send_commands(&entry, &writes).await;
+    sleep(5 * SECOND).await;
+    let (fetch, expected) = create_fetch();
+    for index in 0..300 {
+        if index == FAULT_INDEX {
+            world.backend.set_faults(has_outage.then_some(Fault::Unavailable.into()));
+            match fault {
+                OwnerFault::Kill => world.kill_node(stage.owner),
+                OwnerFault::Freeze => world.get_process(stage.owner).pause(),
+                OwnerFault::CutOff => stage.isolate_owner(),
+            }
+        }
+        let start_time = Instant::now();
+        let replies = stage.client.send_commands(&entry, &fetch).await.unwrap();
+        let replies = Vec::from_iter(replies.into_iter().map(|(reply, _)| reply));
+        let mismatch = replies.iter().zip(&expected).find(|(reply, expected)| reply != expected);
+        assert_eq!((replies.len(), mismatch), (expected.len(), None), "fetch {index}");
+        let latency = start_time.elapsed();
+        assert!(latency <= Duration::from_millis(100), "fetch {index} took {latency:?}");
+        sleep(SECOND / 50).await;
+    }
+    world.backend.clear_faults();
+    world.network.heal();
+    world.find_process(stage.owner).inspect(|process| process.resume());
+}
+
+#[test]
+fn fetches_succeed_at_once_while_an_owner_is_dead_frozen_or_cut_off() {
+    for seed in 0..24 {
+        let fault = [OwnerFault::Kill, OwnerFault::Freeze, OwnerFault::CutOff][seed as usize % 3];
+        let (has_outage, node_count) = (seed / 3 % 2 == 1, [3, 6][seed as usize / 6 % 2]);
+        let mut parameters = Parameters {
+            zone_count: 3,
+            namespace_count: 12,
+            network_latency: Duration::from_millis(seed / 12),
+            ..create_parameters(node_count).with_replicas()
+        };
+        parameters.node.disk_cache_bytes = 64 << 20;
+        let scenario = move |world| fetch_through_fault(world, fault, has_outage);
+        let report = run_scenario(seed, parameters, None, scenario);
+        expect_success((seed, fault, has_outage, node_count), &report);
+    }
+}
