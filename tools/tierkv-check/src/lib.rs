@@ -9,6 +9,7 @@ mod erasure;
 mod misreads;
 mod nemesis;
 mod recorder;
+mod replica_reads;
 mod report;
 mod scenario;
 mod store;

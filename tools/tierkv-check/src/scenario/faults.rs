@@ -23,6 +23,7 @@ use crate::deployment::{Deployment, DeploymentOptions};
 use crate::erasure::{ErasureProbe, search_files};
 use crate::nemesis::{Fault, Layer, Nemesis};
 use crate::recorder::{Key, MAX_TTL, Recorder, Session};
+use crate::replica_reads::ReplicaReads;
 use crate::report::Report;
 use crate::target::{RECOVERY_TIMEOUT, Target};
 use crate::{Args, DropGuard, wait_until};
@@ -152,8 +153,11 @@ fn record_under_faults(
         (report.start, Instant::now() + args.duration.unwrap_or(Duration::from_secs(120)));
     let store_totals = target.store.as_ref().map(|store| store.get_totals()).transpose()?;
     let mut fault_counts = BTreeMap::new();
-    std::thread::scope(|scope| {
+    let replica_reads = std::thread::scope(|scope| {
         let _guard = DropGuard(|| recorder.stop_clients());
+        let samplers = Vec::from_iter(target.addresses.iter().map(|&address| {
+            scope.spawn(move || ReplicaReads::sample_node(target, address, recorder))
+        }));
         recorder.spawn_clients(scope);
         scope.spawn(|| probe.run_until_stopped());
         let schedules = [Layer::Process, Layer::Network, Layer::Store].map(|layer| {
@@ -173,10 +177,13 @@ fn record_under_faults(
             fault_counts.extend(schedule.join().expect("a fault schedule panicked")?);
         }
         std::thread::sleep(deadline.saturating_duration_since(Instant::now()));
-        anyhow::Ok(())
+        recorder.stop_clients();
+        let samples = samplers.into_iter().map(|thread| thread.join().expect("a sampler panicked"));
+        anyhow::Ok(Vec::from_iter(samples))
     })?;
     report.log_progress("faults and clients have stopped");
     report.add_figure("faults", format_counts(&fault_counts));
+    check_replica_reads(report, &replica_reads, &fault_counts);
     if let Some((store, earlier)) = target.store.as_ref().zip(store_totals) {
         let totals = store.get_totals()?.subtract(&earlier);
         report.add_figure("store faults", format_counts(&totals.faults));
@@ -190,6 +197,22 @@ fn record_under_faults(
         report.require("partitions take effect", count > 0, format!("{count} datagrams blocked"));
     }
     deployment.start_stopped_nodes()
+}
+
+/// Replicas must have answered if a fault has silenced an owner.
+fn check_replica_reads(
+    report: &mut Report,
+    nodes: &[ReplicaReads],
+    fault_counts: &BTreeMap<String, u64>,
+) {
+    let reply_count: u64 = nodes.iter().map(|node| node.reply_count).sum();
+    let was_owner_silenced =
+        ["Kill", "Pause", "Isolate"].iter().any(|&name| fault_counts.contains_key(name));
+    if was_owner_silenced && nodes.iter().any(|node| node.had_protected_namespace) {
+        report.require("replicas answered reads", reply_count > 0, reply_count);
+    } else {
+        report.add_figure("reads that replicas answered", reply_count);
+    }
 }
 
 /// Applies `operation` to each key until it completes or gets CORRUPT. Returns the responses and the failures.
