@@ -61,6 +61,8 @@ enum Command {
     Tiers(compare::TierArgs),
     /// Start tierkv, and compare the latency of fetches with and without an unthrottled backfill
     Backfill(compare::BackfillArgs),
+    /// Start tierkv, and measure fetches while nodes are killed, frozen or stalled
+    Faults(compare::FaultArgs),
     /// Start tierkv, and measure a hot key, an overload or many connections
     Stress(compare::StressArgs),
 }
@@ -103,6 +105,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     match &args.command {
         Some(Command::Compare(args)) => compare::run_comparison(args),
         Some(Command::Tiers(args)) => compare::run_tier_scenario(args),
+        Some(Command::Faults(args)) => compare::run_fault_scenario(args),
         Some(Command::Backfill(args)) => compare::run_backfill_scenario(args),
         Some(Command::Stress(args)) => compare::run_stress_scenario(args),
         None => run_job(&args),

@@ -35,6 +35,13 @@ pub fn create_http_agent() -> ureq::Agent {
         .into()
 }
 
+/// Replaces all fault rules of the stand-in at `endpoint` with the JSON list `rules`.
+pub fn set_store_faults(endpoint: &str, rules: &serde_json::Value) -> anyhow::Result<()> {
+    let request = create_http_agent().put(format!("{endpoint}/_sim/faults"));
+    (request.send(rules.to_string()).map(drop))
+        .with_context(|| format!("cannot set the faults {rules} at {endpoint}"))
+}
+
 impl StoreTotals {
     pub fn fetch(endpoint: &str) -> anyhow::Result<Self> {
         let url = format!("{}/_sim/stats", endpoint.trim_end_matches('/'));

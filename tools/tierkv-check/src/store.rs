@@ -2,7 +2,7 @@
 
 use anyhow::Context;
 use serde_json::{Value, json};
-use tierkv_bench::resources::{StoreTotals, create_http_agent};
+use tierkv_bench::resources::{StoreTotals, create_http_agent, set_store_faults};
 use tierkv_bench::statistics::add_count;
 
 use crate::misreads::Misreads;
@@ -35,11 +35,7 @@ impl StoreControl {
 
     /// Replaces all fault rules of each stand-in with the JSON list `rules`.
     pub fn set_faults(&self, rules: &Value) -> anyhow::Result<()> {
-        self.shard_endpoints.iter().try_for_each(|endpoint| {
-            let request = create_http_agent().put(format!("{endpoint}/_sim/faults"));
-            (request.send(rules.to_string()).map(drop))
-                .with_context(|| format!("cannot set the faults {rules} at {endpoint}"))
-        })
+        self.shard_endpoints.iter().try_for_each(|endpoint| set_store_faults(endpoint, rules))
     }
 
     pub fn clear_faults(&self) -> anyhow::Result<()> {

@@ -9,9 +9,9 @@ use crate::harness::{create_command, run_to_error, run_to_success};
 
 fn create_bench_command(arguments: &str, directory: &Path) -> Command {
     let mut command = create_command();
-    let machine =
-        "--share-cpus --latency none --total-memory 2GiB --generator-cores 2 --namespaces 2";
+    let machine = "--share-cpus --latency none --total-memory 2GiB --generator-cores 2";
     command.arg("bench").args(arguments.split(' ')).args(machine.split(' '));
+    command.args((!arguments.contains("--namespaces")).then_some("--namespaces=2"));
     command.arg("--disk-dir").arg(directory).arg("--store-dir").arg(directory);
     command
 }
@@ -136,5 +136,23 @@ fn invalid_options_give_one_line() {
     ] {
         let error = run_to_error(&mut create_bench_command(arguments, directory.path()));
         assert!(error.contains(expected), "{error}");
+    }
+}
+
+/// Without the store no failover can end, so only replicas can answer the failed node's rows.
+#[test]
+fn fetches_succeed_while_an_owner_is_killed_or_frozen_in_an_outage() {
+    let directory = tempfile::tempdir().unwrap();
+    let arguments = "faults --faults kill-in-outage,freeze-in-outage --rows 2000 --fetch-width 20 --rate 2000 \
+                     --namespaces 6 --warm-up 3s --duration 3s --json";
+    let mut command = create_bench_command(arguments, directory.path());
+    let report = run_to_json(command.args(["--system", "tierkv=tierkv --unstable-features"]));
+    for run in report["runs"].as_array().unwrap() {
+        let trial = &run["with_fault"];
+        assert_eq!(trial["run"]["failed_fetches"], 0, "{}", trial["run"]["read_errors"]);
+        assert!(
+            trial["counters"]["server.hedged_reads_won_total"].as_f64() > Some(100.0),
+            "{trial}"
+        );
     }
 }

@@ -27,8 +27,12 @@ use tierkv_testkit::wait_until;
 const BUCKET: &str = "bench";
 const TIMEOUT: Duration = Duration::from_secs(120);
 
-/// Returns the command of a server from its name, its address and its directory.
-type CommandFactory = Box<dyn Fn(&str, SocketAddr, &Path) -> Command + Send>;
+/// Returns the command of a server from its index, its address and its directory.
+type CommandFactory = Box<dyn Fn(usize, SocketAddr, &Path) -> Command + Send>;
+
+fn get_node_name(index: usize) -> String {
+    format!("node-{index}")
+}
 
 /// Includes every thread.
 fn read_cpu_seconds(process: &Process) -> Option<f64> {
@@ -133,9 +137,18 @@ impl Deployment {
             Program::Tierkv(binary) => {
                 let launcher = Launcher::new(binary, BUCKET, deployment.start_store(machine)?);
                 initialize_cluster(&launcher, system, machine, has_collections)?;
-                let settings = Vec::from_iter(list_node_settings(sizes, machine));
-                deployment.start_servers(system, move |name, address, directory| {
-                    launcher.create_node_command(name, address, directory, &settings)
+                let settings = list_node_settings(sizes, machine);
+                let [node_count, zone_count] = [machine.nodes, machine.zones].map(usize::from);
+                deployment.start_servers(system, move |index, address, directory| {
+                    let mut settings = settings.clone();
+                    let zone = format!("zone-{}", index * zone_count / node_count);
+                    settings.extend((zone_count > 1).then_some(("zone", zone)));
+                    launcher.create_node_command(
+                        &get_node_name(index),
+                        address,
+                        directory,
+                        &settings,
+                    )
                 })?;
             }
         }
@@ -181,13 +194,13 @@ impl Deployment {
     fn start_servers(
         &mut self,
         system: &System,
-        create_command: impl Fn(&str, SocketAddr, &Path) -> Command + Send + 'static,
+        create_command: impl Fn(usize, SocketAddr, &Path) -> Command + Send + 'static,
     ) -> anyhow::Result<()> {
         let addresses = self.cpus.nodes.iter().map(|_| self.ports.allocate_address());
         self.addresses = addresses.collect::<Result<_, _>>()?;
         let system = system.clone();
-        self.create_server_command = Some(Box::new(move |name, address, directory| {
-            let mut command = create_command(name, address, directory);
+        self.create_server_command = Some(Box::new(move |index, address, directory| {
+            let mut command = create_command(index, address, directory);
             command.envs(system.variables.iter().cloned()).args(&system.flags);
             command
         }));
@@ -216,9 +229,18 @@ impl Deployment {
             matches!(self.program, Program::Tierkv(_)) && self.servers.len() > 1,
             "a failover needs at least two tierkv nodes that this command starts"
         );
-        self.servers.pop();
-        self.addresses.pop();
-        self.wait_for("the failover", Self::is_converged)
+        drop(self.detach_nodes(1));
+        self.wait_until_converged()
+    }
+
+    /// Returns the processes of the last `count` nodes, which no longer count as servers.
+    pub fn detach_nodes(&mut self, count: usize) -> Vec<Process> {
+        self.addresses.truncate(self.addresses.len() - count);
+        self.servers.split_off(self.addresses.len())
+    }
+
+    pub fn wait_until_converged(&mut self) -> anyhow::Result<()> {
+        self.wait_for("the convergence of the cluster", Self::is_converged)
     }
 
     /// Kills all running servers, and starts new ones at the same addresses.
@@ -228,22 +250,20 @@ impl Deployment {
         self.servers.iter_mut().for_each(|server| server.send_signal(Signal::KILL));
         self.servers.clear();
         for (index, (&address, cpus)) in self.addresses.iter().zip(&self.cpus.nodes).enumerate() {
-            let name = format!("node-{index}");
+            let name = get_node_name(index);
             let directory = self.directories[0].path().join(&name);
             if !keeps_files {
                 std::fs::remove_dir_all(&directory)?;
             }
             std::fs::create_dir_all(&directory)?;
-            let command = create_command(&name, address, &directory);
+            let command = create_command(index, address, &directory);
             self.servers.push(self.spawn_process(command, &name, cpus)?);
         }
         self.wait_for("the start of the servers", |deployment| {
             deployment.addresses.iter().all(|address| TcpStream::connect(address).is_ok())
         })?;
         match self.program {
-            Program::Tierkv(_) => {
-                self.wait_for("the convergence of the cluster", Self::is_converged)
-            }
+            Program::Tierkv(_) => self.wait_until_converged(),
             _ => Ok(()),
         }
     }
@@ -304,6 +324,10 @@ impl Deployment {
         })
     }
 
+    pub fn get_store_url(&self) -> Option<String> {
+        self.store.as_ref().map(|(_, url)| url.clone())
+    }
+
     pub fn fetch_store_totals(&self) -> anyhow::Result<StoreTotals> {
         self.store.as_ref().map_or(Ok(StoreTotals::default()), |(_, url)| StoreTotals::fetch(url))
     }
@@ -343,7 +367,9 @@ fn initialize_cluster(
     let run_init = |namespace_count: Option<u16>| {
         let mut command = launcher.create_command(&["init"]);
         command.envs(system.variables.iter().cloned());
-        command.args(has_collections.then_some("--unstable-features"));
+        command.args(
+            (has_collections || system.has_unstable_features).then_some("--unstable-features"),
+        );
         command.args(namespace_count.map(|count| format!("--namespaces={count}"))).output()
     };
     let mut output = run_init(machine.namespaces)?;

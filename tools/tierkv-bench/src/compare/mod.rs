@@ -2,6 +2,7 @@
 
 mod backfill;
 mod deployment;
+mod faults;
 mod idle_polling;
 mod options;
 mod page_cache;
@@ -27,6 +28,7 @@ use humantime::parse_duration;
 use serde::Serialize;
 
 pub use self::backfill::{BackfillArgs, run_backfill_scenario};
+pub use self::faults::{FaultArgs, run_fault_scenario};
 use self::options::{CacheMode, MachineOptions, NumberList};
 use self::search::{CapacitySearch, Step};
 pub use self::stress::{StressArgs, run_stress_scenario};

@@ -91,6 +91,9 @@ pub struct MachineOptions {
     /// Server processes of each system
     #[arg(long, default_value_t = 3, value_parser = value_parser!(u16).range(1..=64))]
     pub nodes: u16,
+    /// Zones of a tierkv cluster, each with consecutive nodes
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u16).range(1..=64))]
+    pub zones: u16,
     /// CPUs of each server process
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
     pub node_cores: u16,

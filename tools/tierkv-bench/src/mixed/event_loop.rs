@@ -49,8 +49,12 @@ struct Connection {
 }
 
 pub struct EventLoop<'a> {
+    /// See `Session::reopens_connections`.
+    pub reopens_connections: bool,
     sender: Sender<'a>,
     checker: Checker<'a>,
+    topology: &'a Topology,
+    credentials: &'a Credentials,
     poller: Poller,
     /// In the order of `sender.pipelines`.
     connections: Vec<Connection>,
@@ -60,29 +64,38 @@ impl<'a> EventLoop<'a> {
     pub fn connect(
         sender: Sender<'a>,
         checker: Checker<'a>,
-        topology: &Topology,
-        credentials: &Credentials,
+        topology: &'a Topology,
+        credentials: &'a Credentials,
     ) -> anyhow::Result<Self> {
-        let poller = Poller::new()?;
-        let open_socket = |address, token| {
-            let mut client = Client::connect(address, credentials, TIMEOUT)?;
-            topology.prepare_client(&mut client)?;
-            Socket::from_client(client, poller.get_registry(), token)
+        let mut event_loop = Self {
+            reopens_connections: false,
+            sender,
+            checker,
+            topology,
+            credentials,
+            poller: Poller::new()?,
+            connections: Vec::new(),
         };
-        let connections = (0..sender.pipelines.len()).map(|token| {
-            let address = topology.nodes[token / sender.get_connections_per_node()];
-            let socket = open_socket(address, token)
-                .with_context(|| format!("cannot connect to {address}"))?;
-            Ok(Connection {
-                socket: Some(socket),
-                is_readable: false,
-                is_closing: false,
-                has_replies: false,
-                is_writable: true,
-            })
-        });
-        let connections = connections.collect::<anyhow::Result<_>>()?;
-        Ok(Self { sender, checker, poller, connections })
+        let indexes = 0..event_loop.sender.pipelines.len();
+        event_loop.connections =
+            indexes.map(|index| event_loop.open_connection(index)).collect::<Result<_, _>>()?;
+        Ok(event_loop)
+    }
+
+    fn open_connection(&self, index: usize) -> anyhow::Result<Connection> {
+        let address = self.topology.nodes[index / self.sender.get_connections_per_node()];
+        let open_socket = || {
+            let mut client = Client::connect(address, self.credentials, TIMEOUT)?;
+            self.topology.prepare_client(&mut client)?;
+            Socket::from_client(client, self.poller.get_registry(), index)
+        };
+        Ok(Connection {
+            socket: Some(open_socket().with_context(|| format!("cannot connect to {address}"))?),
+            is_readable: false,
+            is_closing: false,
+            has_replies: false,
+            is_writable: true,
+        })
     }
 
     /// Runs until `source` has finished or any thread has set `stop_time`, and nothing is in flight.
@@ -195,5 +208,11 @@ impl<'a> EventLoop<'a> {
         }
         let code = if error.kind() == io::ErrorKind::TimedOut { "TIMEOUT" } else { "CONNECTION" };
         self.checker.abandon_requests(&mut self.sender.pipelines[index].pending, code, now_ns);
+        if self.reopens_connections
+            && let Ok(connection) = self.open_connection(index)
+        {
+            self.sender.pipelines[index].output.clear();
+            self.connections[index] = connection;
+        }
     }
 }

@@ -28,6 +28,8 @@ pub struct Session {
     pub topology: Topology,
     /// Whether traffic omits the fetches that are due in the disk roofline's time slots.
     pub alternates_with_roofline: bool,
+    /// Whether a closed connection is replaced. Otherwise it ends the phase.
+    pub reopens_connections: bool,
     workload: Workload,
     dataset: Dataset,
     credentials: Credentials,
@@ -49,6 +51,7 @@ impl Session {
         Ok(Self {
             topology,
             alternates_with_roofline: false,
+            reopens_connections: false,
             workload,
             dataset,
             credentials,
@@ -173,8 +176,9 @@ impl Session {
         let workers = (0..count).map(|index| {
             let sender = Sender::new(&self.dataset, &self.topology, &self.workload, count);
             let checker = Checker::new(&self.dataset);
-            let event_loop =
+            let mut event_loop =
                 EventLoop::connect(sender, checker, &self.topology, &self.credentials)?;
+            event_loop.reopens_connections = self.reopens_connections;
             Ok((event_loop, create_source(Partition { index, count }), self.cpus[index]))
         });
         let workers = workers.collect::<anyhow::Result<Vec<_>>>()?;
