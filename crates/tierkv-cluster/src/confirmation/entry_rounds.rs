@@ -163,6 +163,11 @@ fn is_confirmed(verdicts: &[u8]) -> bool {
     verdicts.iter().all(|verdict| *verdict == Verdict::Confirmed as u8)
 }
 
+/// Such a round fails at once. Until its timeout, it would hold the response that names the new epoch.
+fn is_superseded(verdicts: &[u8]) -> bool {
+    verdicts.contains(&(Verdict::Superseded as u8))
+}
+
 /// One datagram, which asks a witness about several rounds.
 struct Query {
     witness: Arc<Member>,
@@ -304,7 +309,10 @@ impl RoundDriver {
         let query = self.sent_queries.remove(&origin.number)?;
         self.round_trip.record_sample(query.send_time.elapsed());
         for (number, bit, indexes) in query.rounds {
-            if !votes.verdicts.get(indexes).is_some_and(is_confirmed) {
+            let verdicts = votes.verdicts.get(indexes);
+            if verdicts.is_some_and(is_superseded) {
+                self.rounds.remove(&number);
+            } else if !verdicts.is_some_and(is_confirmed) {
                 self.ask_witnesses(number, u8::MAX);
             } else if let Some(round) = self.rounds.get_mut(&number) {
                 round.confirmed |= bit;
