@@ -37,7 +37,7 @@ impl Forwarder {
             match (link.witness_cache.poll_round(state.worker, &mut flight.round, context), event) {
                 (_, LinkEvent::Failed(error)) => self.end_flight(key, Some(error), state, now),
                 (Poll::Ready(is_confirmed), LinkEvent::Response { body, is_final }) => {
-                    link.silence.record_response();
+                    link.silence.record_response(now);
                     let body = convert_response(link.version, body, &flight.legacy_numbers);
                     self.apply_response(key, &body, is_final, is_confirmed, state, now);
                 }

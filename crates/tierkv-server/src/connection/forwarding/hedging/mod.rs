@@ -29,6 +29,10 @@ use crate::pipeline::{Batch, CommandNumber, ReadGroup};
 const ABSENCE_TIMEOUT: Duration = Duration::from_millis(25);
 /// A pass visits every command. With more than this many, only the timer starts one.
 const MAX_EAGER_COMMAND_COUNT: usize = 1024;
+/// For each command, this much time separates the passes of the timer.
+const PASS_INTERVAL_PER_COMMAND: Duration = Duration::from_micros(2);
+/// While the late reads can get no hedge, as in a cold start, the interval of the passes doubles up to this.
+const MAX_PASS_BACKOFF: Duration = Duration::from_millis(32);
 
 /// What is known of the owner of a read.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -95,6 +99,8 @@ pub(super) struct Hedges {
     pub needs_pass: bool,
     /// A command has been added since the latest dispatch.
     pub has_new_command: bool,
+    /// The interval after the latest pass, if that found late reads and sent no hedge.
+    pass_backoff: Duration,
     /// The number of reads that the latest dispatch has sent.
     sent_count: usize,
 }
@@ -129,10 +135,13 @@ impl Forwarder {
     #[inline]
     pub(super) fn send_hedges(&mut self, state: &ConnectionState<'_>, now: Instant) -> bool {
         let (hedges, worker) = (&mut self.hedges, state.worker);
+        let min_interval = PASS_INTERVAL_PER_COMMAND * self.pipeline.count_commands() as u32;
         if hedges.sent_count > 0 {
             let mut policy = worker.hedge_policy.lock();
             policy.record_reads(std::mem::take(&mut hedges.sent_count), now);
-            hedges.pass_time.get_or_insert(now + policy.get_delay());
+            let time = now + policy.get_delay().max(min_interval);
+            hedges.pass_time = Some(hedges.pass_time.map_or(time, |other| other.min(time)));
+            hedges.pass_backoff = Duration::ZERO;
         }
         hedges.needs_pass |=
             std::mem::take(&mut hedges.has_new_command) && self.pipeline.has_unrouted_command();
@@ -142,6 +151,7 @@ impl Forwarder {
                 || self.pipeline.count_commands() <= MAX_EAGER_COMMAND_COUNT);
         if is_requested || hedges.pass_time.is_some_and(|time| now >= time) {
             self.run_hedge_pass(state, now);
+            self.hedges.pass_time = self.hedges.pass_time.map(|time| time.max(now + min_interval));
         }
         self.hedges.running.len() > old_count
     }
@@ -157,7 +167,7 @@ impl Forwarder {
             return;
         }
         let delay = state.worker.hedge_policy.lock().get_delay();
-        let (mut pass_time, mut has_late_stream) = (now + delay, false);
+        let (mut late_time, mut has_late_stream) = (None::<Instant>, false);
         let mut links = SmallVec::<[(Arc<Link>, OwnerStatus); 16]>::new();
         for stream in self.pipeline.list_streams().filter(|stream| stream.link_id != LOCAL_LINK_ID)
         {
@@ -166,10 +176,11 @@ impl Forwarder {
             links.push((link, status));
             match stream.due_time + delay {
                 time if time <= now => has_late_stream = true,
-                time => pass_time = pass_time.min(time),
+                time => late_time = Some(late_time.map_or(time, |other| other.min(time))),
             }
         }
-        self.hedges.pass_time = Some(pass_time);
+        let get_pass_time = |interval| late_time.into_iter().chain([now + interval]).min();
+        self.hedges.pass_time = get_pass_time(delay);
         let has_silent_owner = has_unrouted_command
             || links.iter().any(|(link, status)| {
                 *status >= OwnerStatus::Silent || link.get_connect_deadline().is_some()
@@ -200,6 +211,11 @@ impl Forwarder {
                 plan.try_add_group(group.slot, link, status, history)
             })
         });
+        self.hedges.pass_backoff = match groups.is_empty() {
+            true => (2 * self.hedges.pass_backoff).clamp(delay, MAX_PASS_BACKOFF.min(8 * delay)),
+            false => Duration::ZERO,
+        };
+        self.hedges.pass_time = get_pass_time(self.hedges.pass_backoff.max(delay));
         self.send_planned_hedges(plan, groups, state);
     }
 }

@@ -71,7 +71,7 @@ impl<'a> Plan<'a> {
         }) else {
             return false;
         };
-        owner.inspect(|link| link.silence.start_probe(link, self.now));
+        owner.inspect(|link| link.silence.start_probe(link, self.delay, self.now));
         let Some(scope) = history.find_scope(status, self.now) else { return false };
         let is_same = |hedge: &PlannedHedge| {
             hedge.scope == scope && get_link_id(&hedge.replica) == get_link_id(&replica)

@@ -8,39 +8,49 @@ use tokio::time::Instant;
 
 use crate::link::{Link, LinkEvent, ResponseSink};
 
-/// Holds the time of the probe since which the link has delivered no response.
+#[derive(Clone, Copy, Default)]
+enum LatestEvent {
+    #[default]
+    None,
+    Response(Instant),
+    Probe(Instant),
+}
+
 #[derive(Default)]
-pub(crate) struct SilenceDetector(Mutex<Option<Instant>>);
+pub(crate) struct SilenceDetector(Mutex<LatestEvent>);
 
 impl SilenceDetector {
-    /// Sends a probe on `link`, whose detector this is, unless one is unanswered.
-    pub(super) fn start_probe(self: &Arc<Self>, link: &Link, now: Instant) {
-        let mut probe_time = self.0.lock();
-        if probe_time.is_none() {
-            *probe_time = Some(now);
-            drop(probe_time);
-            // A closed link is silent.
-            let _ = link.send_probe(self.clone(), 0);
+    /// Sends a probe on `link`, whose detector this is, unless one is unanswered or the link has delivered
+    /// a response within `delay`.
+    pub(super) fn start_probe(self: &Arc<Self>, link: &Link, delay: Duration, now: Instant) {
+        let mut latest = self.0.lock();
+        match *latest {
+            LatestEvent::Probe(_) => return,
+            LatestEvent::Response(time) if now < time + delay => return,
+            _ => *latest = LatestEvent::Probe(now),
         }
+        drop(latest);
+        // A closed link is silent.
+        let _ = link.send_probe(self.clone(), 0);
     }
 
     #[inline]
-    pub fn record_response(&self) {
-        *self.0.lock() = None;
+    pub fn record_response(&self, now: Instant) {
+        *self.0.lock() = LatestEvent::Response(now);
     }
 
     /// Returns by how much the response to a probe on `link` is overdue.
     #[inline]
     pub(super) fn get_silence(&self, link: &Link, now: Instant) -> Duration {
-        let probe_time = *self.0.lock();
-        probe_time.map_or(Duration::ZERO, |time| now - (time + link.get_round_trip_time()))
+        let LatestEvent::Probe(time) = *self.0.lock() else { return Duration::ZERO };
+        now - (time + link.get_round_trip_time())
     }
 }
 
 impl ResponseSink for SilenceDetector {
     fn deliver_event(&self, _: u64, event: LinkEvent) {
         if let LinkEvent::Response { .. } = event {
-            self.record_response();
+            self.record_response(Instant::now());
         }
     }
 }
