@@ -96,6 +96,20 @@ groups:
           summary: >-
             Namespace {{ $labels.namespace_id }} holds deleted data close to its erasure deadline. Look for a
             node that is down and not forgotten.
+      - alert: TierkvBackupLate
+        expr: tierkv_engine_backup_lag_seconds > 120 and tierkv_engine_is_backup_continuous == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            The backup lacks the writes of {{ $value | humanizeDuration }}. Check `tierkv backup --follow`.
+      - alert: TierkvBackupFailing
+        expr: tierkv_engine_is_backup_failing == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            {{ $labels.instance }} cannot write to the backup's bucket, so its deletes get INDETERMINATE.
       - alert: TierkvClocksDisagree
         expr: tierkv_engine_clock_dispute_seconds > 0 unless tierkv_server_is_ready == 0
         for: 1m

@@ -1,6 +1,25 @@
 # Run with: promtool test rules alerts_test.yml
 rule_files: [alerts.yml]
 tests:
+  - name: a late or unreachable backup alerts, unless it is not continuous
+    interval: 1m
+    input_series:
+      - series: tierkv_engine_backup_lag_seconds{job="tierkv", instance="unhealthy"}
+        values: 0+60x30
+      - series: tierkv_engine_is_backup_continuous{job="tierkv", instance="unhealthy"}
+        values: 1x30
+      - series: tierkv_engine_is_backup_failing{job="tierkv", instance="unhealthy"}
+        values: 1x30
+      - series: tierkv_engine_backup_lag_seconds{job="tierkv", instance="healthy"}
+        values: 0+60x30
+      - series: tierkv_engine_is_backup_continuous{job="tierkv", instance="healthy"}
+        values: 0x30
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="TierkvBackupLate", instance="unhealthy"}', value: 1}
+          - {labels: '{alertname="TierkvBackupFailing", instance="unhealthy"}', value: 1}
   - name: abandoned writes alert only if they recur
     interval: 1m
     input_series:

@@ -1,10 +1,12 @@
 //! Engine settings.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tierkv_format::ledger::LedgerKey;
 use tierkv_runtime::LiveSetting;
 
+use crate::backup::BackupConnector;
 use crate::settings::ClusterSettings;
 
 /// How a batch reaches the store. `journal/commit-path.md` compares the modes.
@@ -66,6 +68,8 @@ pub struct EngineConfig {
     pub ledger_key: Option<LedgerKey>,
     /// The values of the settings that the cluster record does not hold.
     pub default_settings: ClusterSettings,
+    /// Without it, no delete is acknowledged while the cluster has a backup.
+    pub backup_connector: Option<Arc<dyn BackupConnector>>,
 }
 
 impl Default for EngineConfig {
@@ -92,6 +96,7 @@ impl Default for EngineConfig {
             late_upload_window: tierkv_store::MAX_REQUEST_LIFETIME,
             scrub_bytes_per_second: (4 << 20).into(),
             ledger_key: None,
+            backup_connector: None,
             scrub_interval: Duration::from_secs(24 * 60 * 60).into(),
             default_settings: ClusterSettings::default(),
         }

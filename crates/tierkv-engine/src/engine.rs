@@ -14,6 +14,7 @@ use tierkv_tree::TreeContext;
 use tokio::sync::Semaphore;
 
 use crate::backpressure::Backpressure;
+use crate::backup::BackupState;
 use crate::clock::TimeSource;
 use crate::cold_rows::BackgroundLoads;
 use crate::commit::CommitWitnesses;
@@ -61,6 +62,7 @@ pub struct Engine {
     pub(crate) scrub_limit: ScrubLimit,
     pub(crate) counters: Counters,
     pub(crate) backpressure: Backpressure,
+    pub(crate) backup: BackupState,
     pub(crate) drain: DrainDetector,
     /// The bytes of the namespaces' own large logs that are encoded and not yet uploaded.
     pub(crate) encoded_log_permits: Arc<Semaphore>,
@@ -88,7 +90,7 @@ impl Engine {
         if cluster_record.features.contains(Feature::PagedFilters) {
             tree_context.enable_paged_filters();
         }
-        Arc::new(Self {
+        let engine = Arc::new(Self {
             env: tree_context.env.clone(),
             store: tree_context.store.clone(),
             time_source: TimeSource::start(&tree_context.env, &tree_context.store),
@@ -111,6 +113,7 @@ impl Engine {
             scrub_limit: ScrubLimit::default(),
             counters: Counters::default(),
             backpressure: Backpressure::default(),
+            backup: BackupState::default(),
             drain: DrainDetector::default(),
             encoded_log_permits: Arc::new(Semaphore::new(crate::log::MAX_ENCODED_LOG_BYTES)),
             streams: StreamRegistry::default(),
@@ -121,7 +124,9 @@ impl Engine {
             rollback_guard: Mutex::default(),
             commit_witnesses: Mutex::default(),
             cluster_record,
-        })
+        });
+        engine.adopt_backup(&engine.cluster_record);
+        engine
     }
 
     pub fn get_env(&self) -> &Env {
@@ -217,6 +222,7 @@ impl Engine {
             return Err(EngineError::Foreign { object: CLUSTER_RECORD_KEY.into() });
         }
         let former_revision = self.get_settings_revision();
+        self.adopt_backup(record);
         self.revision.adopt_settings(record);
         self.adopt_features(record.features);
         if record.revision > former_revision {

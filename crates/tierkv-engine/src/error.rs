@@ -39,7 +39,7 @@ impl From<FormatError> for ReadError {
     }
 }
 
-/// A failed write. After every error except `Indeterminate`, this attempt will never apply.
+/// A failed write. After every error except `Indeterminate` and `NotJournaled`, this attempt will never apply.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum WriteError {
     #[error("this node no longer owns the namespace")]
@@ -53,6 +53,8 @@ pub enum WriteError {
     Read(ReadError),
     #[error("ownership was lost during the commit")]
     Indeterminate,
+    #[error("the delete applied, but the backup has not stored it")]
+    NotJournaled,
     #[error("a request with this ID already ran, and its arguments and reply are no longer kept")]
     UsedId,
     #[error("the transaction has lost its watch, and its request ID has no record")]
@@ -115,6 +117,8 @@ pub enum EngineError {
     Foreign { object: String },
     #[error("the store holds no cluster; run `tierkv init` first")]
     NotInitialized,
+    #[error("the store holds a backup of {url}; `tierkv promote` makes it a cluster")]
+    NotPromoted { url: String },
     #[error("ledger_key_file {0}")]
     LedgerKey(&'static str),
     #[error("the cluster already exists with {actual} namespaces, not {requested}")]

@@ -10,6 +10,7 @@
 
 mod backoff;
 mod backpressure;
+mod backup;
 mod claim_check;
 mod clock;
 mod cold_rows;
@@ -56,6 +57,7 @@ mod upload_stalls;
 mod write;
 
 pub use backpressure::{Backlog, BackpressureToken};
+pub use backup::BackupConnector;
 pub use clock::{MAX_CLOCK_LEAD_MS, PeerClock, TimeBounds, TimeSource};
 pub use cold_rows::CLIENT_TIMEOUT_REASON;
 pub use commit::{CommitWitnesses, Mark};

@@ -15,6 +15,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use crate::backup::JournaledBackup;
 use crate::claim_check::has_no_later_commit;
 use crate::clock::{NamespaceClock, TimeBounds};
 use crate::commit::{Change, ChangeRequest, CommitState, TermState};
@@ -52,6 +53,7 @@ pub struct Namespace {
     pub(crate) ledger: Arc<Ledger>,
     pub(crate) collector: Collector,
     pub(crate) ingests: Ingests,
+    pub(crate) journaled_backup: JournaledBackup,
     pub(crate) swap_requests: SwapRequests,
     pub(crate) commit_state: CommitState,
     pub(crate) feed: FeedSource,
@@ -102,6 +104,7 @@ impl Namespace {
             progress,
             collector: Collector::new(tree),
             ingests: Ingests::new(&manifest),
+            journaled_backup: JournaledBackup::new(&manifest),
             published,
             swap_requests: SwapRequests::new(),
             commit_state: CommitState::default(),

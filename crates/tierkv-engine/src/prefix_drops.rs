@@ -81,7 +81,8 @@ impl Namespace {
             )
             .await?;
         }
-        Ok(self.publish_drop_times().await?)
+        self.publish_drop_times().await?;
+        Ok(self.journal_drops().await?)
     }
 
     async fn publish_drop(

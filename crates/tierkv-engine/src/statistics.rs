@@ -25,6 +25,16 @@ define_statistics! {
         commit_interval_ms: u64 => Gauge.with_name_in_seconds("commit_interval_seconds"),
         /// Whether throttling by the store has lengthened the time between commits.
         is_commit_throttled: bool => Gauge,
+        /// The age of the oldest write that the backup may lack, or 0 without a backup.
+        backup_lag_ms: u64 => Gauge.with_name_in_seconds("backup_lag_seconds"),
+        /// Whether the backup's last pass was one of `tierkv backup --follow`.
+        is_backup_continuous: bool => Gauge,
+        /// Whether deletes get `INDETERMINATE`, because the backup's bucket does not take them.
+        is_backup_failing: bool => Gauge,
+        /// The memory of the committed deletes that wait for their upload to the backup.
+        backup_queue_bytes: u64 => Gauge,
+        /// The buckets from before a promotion. Erasure waits until they are forgotten.
+        former_store_count: u64 => Gauge.with_name("former_stores"),
         /// The length of the interval on which the clocks disagree, or 0.
         clock_dispute_ms: u64 => Gauge.with_name_in_seconds("clock_dispute_seconds"),
     }
@@ -89,7 +99,13 @@ impl EngineStatistics {
     pub(crate) fn new(engine: &Engine) -> Self {
         let commit_interval =
             engine.config.commit_interval.get().max(engine.store.get_min_commit_interval());
+        let backup = engine.backup.get_link();
         Self {
+            backup_lag_ms: backup.as_ref().map_or(0, |link| link.get_lag_ms()),
+            is_backup_continuous: backup.as_ref().is_some_and(|link| link.is_continuous()),
+            is_backup_failing: backup.as_ref().is_some_and(|link| link.is_failing()),
+            backup_queue_bytes: backup.map_or(0, |link| link.get_queued_bytes() as u64),
+            former_store_count: engine.backup.get_former_store_count() as u64,
             queue_bytes: engine.queue_memory.get_used_bytes() as u64,
             queue_limit_bytes: engine.queue_memory.get_limit_bytes() as u64,
             memtable_bytes: (engine.memtable_memory.get_used_bytes()

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 
+use crate::backup::BackupLocation;
 use crate::barrier::StoredSchedule;
 use crate::envelope::Envelope;
 use crate::error::FormatError;
@@ -33,6 +34,11 @@ pub struct ClusterRecord {
     /// The latest revisions from which this one descends, oldest first. After a restore, a revision
     /// number can have been used twice.
     pub earlier_revisions: Vec<SettingsRevision>,
+    pub backup: Option<BackupLocation>,
+    /// Present while this bucket is a backup, on which no node may run.
+    pub source: Option<BackupLocation>,
+    /// The sources from before a promotion. Erasure waits until they are forgotten (Z7).
+    pub former_stores: Vec<BackupLocation>,
 }
 
 /// The settings of one revision of the cluster record.
@@ -133,6 +139,12 @@ struct StoredClusterRecord {
     peer_secret: Option<Vec<u8>>,
     #[prost(message, repeated, tag = "41")]
     earlier_revisions: Vec<SettingsRevision>,
+    #[prost(message, optional, tag = "50")]
+    backup: Option<BackupLocation>,
+    #[prost(message, optional, tag = "51")]
+    source: Option<BackupLocation>,
+    #[prost(message, repeated, tag = "52")]
+    former_stores: Vec<BackupLocation>,
 }
 
 impl ClusterRecord {
@@ -183,6 +195,9 @@ impl ClusterRecord {
             feature_bits: self.features.to_bits(),
             ledger_key_fingerprint: self.ledger_key_fingerprint,
             earlier_revisions: self.earlier_revisions.clone(),
+            backup: self.backup.clone(),
+            source: self.source.clone(),
+            former_stores: self.former_stores.clone(),
             settings: Some(self.settings.clone())
                 .filter(|settings| *settings != StoredSettings::default()),
         };
@@ -202,6 +217,9 @@ impl ClusterRecord {
                 revision: stored.revision,
                 ledger_key_fingerprint: stored.ledger_key_fingerprint,
                 earlier_revisions: stored.earlier_revisions,
+                backup: stored.backup,
+                source: stored.source,
+                former_stores: stored.former_stores,
                 peer_secret: (stored.peer_secret.map(TryInto::try_into).transpose())
                     .map_err(|_| FormatError::Malformed(CLUSTER_RECORD.name))?,
                 features,

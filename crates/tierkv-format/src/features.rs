@@ -33,6 +33,8 @@ pub enum Feature {
     ReplicaFeed = 11,
     /// The tree lists the prefixes that `tierkv drop` has deleted.
     PrefixDrops = 12,
+    /// The cluster record can name a backup, to which owners journal their deletes.
+    Backup = 13,
     /// The manifest can name a term, in which a replica answers reads.
     ReplicaReads = 16,
 }
@@ -53,7 +55,8 @@ impl Feature {
         Self::ReplicaFeed,
     ];
     /// The features that this release reads, but that only tests enable.
-    pub const UNSTABLE: &[Self] = &[Self::Snapshots, Self::PrefixDrops, Self::ReplicaReads];
+    pub const UNSTABLE: &[Self] =
+        &[Self::Snapshots, Self::PrefixDrops, Self::Backup, Self::ReplicaReads];
 }
 
 /// The empty set is format version 1, and any other set is version 2.

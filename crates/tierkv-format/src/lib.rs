@@ -2,6 +2,7 @@
 
 #![forbid(unsafe_code)]
 
+pub mod backup;
 pub mod barrier;
 pub mod checksum;
 pub mod cluster_record;

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::Serialize;
 
+use crate::backup::CopyInfo;
 use crate::envelope::Envelope;
 use crate::error::FormatError;
 use crate::features::FeatureSet;
@@ -170,6 +171,11 @@ pub struct Manifest {
     /// Where a repair may have dropped both records of an ERASE (B7).
     #[prost(message, repeated, tag = "71")]
     pub lost_erasures: Vec<LostRange>,
+    /// Each delete that this manifest and its stream lack is journaled to this backup, unless it is 0 (Z1).
+    #[prost(fixed64, tag = "80")]
+    pub backup_id: u64,
+    #[prost(message, optional, tag = "81")]
+    pub copy: Option<CopyInfo>,
 }
 
 impl Manifest {

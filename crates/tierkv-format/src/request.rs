@@ -107,12 +107,16 @@ pub struct RequestRecord<'a> {
     pub id_time_ms: Option<u64>,
     /// The namespace clock when the request ran.
     pub recorded_at_ms: u64,
+    /// The request deleted data while the cluster had a backup, so a repeat waits for that too (Z4).
+    pub is_journaled: bool,
     /// The argument digest and the reply, until erasure removes them.
     pub outcome: Option<(&'a Digest, &'a [u8])>,
 }
 
 /// The stored `id_time_ms` of an ID that carries no time.
 const NO_ID_TIME: u64 = u64::MAX;
+/// In the stored `recorded_at_ms`.
+const JOURNALED_BIT: u64 = 1 << 63;
 
 impl<'a> RequestRecord<'a> {
     pub fn parse(mut value: &'a [u8]) -> Result<Self, FormatError> {
@@ -123,7 +127,8 @@ impl<'a> RequestRecord<'a> {
             if value.is_empty() { None } else { Some(value.split_first_chunk().ok_or(TRUNCATED)?) };
         Ok(Self {
             id_time_ms: (id_time_ms != NO_ID_TIME).then_some(id_time_ms),
-            recorded_at_ms,
+            recorded_at_ms: recorded_at_ms & !JOURNALED_BIT,
+            is_journaled: recorded_at_ms & JOURNALED_BIT != 0,
             outcome,
         })
     }
@@ -131,7 +136,7 @@ impl<'a> RequestRecord<'a> {
     pub fn to_record(self, key: Key<'_>) -> Record {
         let mut value = Vec::with_capacity(64);
         value.put_u64_le(self.id_time_ms.unwrap_or(NO_ID_TIME));
-        value.put_u64_le(self.recorded_at_ms);
+        value.put_u64_le(self.recorded_at_ms | if self.is_journaled { JOURNALED_BIT } else { 0 });
         if let Some((argument_digest, reply)) = self.outcome {
             value.put_slice(argument_digest);
             value.put_slice(reply);
@@ -181,8 +186,13 @@ mod tests {
     fn retention_strips_the_reply_and_then_drops_a_timed_record() {
         let key = Key { position: 1, bytes: b"digest" };
         let outcome = Some((&[7; 16], &b":1\r\n"[..]));
-        let record =
-            RequestRecord { id_time_ms: Some(100), recorded_at_ms: 200, outcome }.to_record(key);
+        let record = RequestRecord {
+            id_time_ms: Some(100),
+            recorded_at_ms: 200,
+            is_journaled: true,
+            outcome,
+        }
+        .to_record(key);
         let retain = |request_floor_ms, reply_cutoff_ms| {
             record
                 .view()

@@ -234,6 +234,9 @@ impl Worker {
             WriteError::Indeterminate => {
                 Failure::Indeterminate("ownership was lost during the commit")
             }
+            WriteError::NotJournaled => {
+                Failure::Indeterminate("the delete applied, but the backup has not stored it")
+            }
             WriteError::MissingWatch => {
                 Failure::NoWatch("this connection is declared to watch, but has no WATCH")
             }

@@ -137,7 +137,7 @@ impl Tree {
     }
 
     /// Like [`Self::list_known_objects`], without the objects that are kept only as evidence of damage.
-    pub(crate) fn list_read_objects(&self) -> impl Iterator<Item = ObjectInfo> {
+    pub fn list_read_objects(&self) -> impl Iterator<Item = ObjectInfo> {
         let heat_objects = self.heat.infos.iter().map(|info| info.object);
         self.runs.iter().flat_map(|run| run.list_read_objects()).chain(heat_objects)
     }

@@ -214,6 +214,7 @@ pub fn list_cases() -> Vec<Case> {
         crate::erase_blocks::EraseBlocks,
         crate::erase_blocks::DEFECTS,
     ));
+    cases.extend(list_small_cases("backup", crate::backup::Backup, crate::backup::DEFECTS));
     cases.extend(list_small_cases("receipts", crate::receipts::Receipts, crate::receipts::DEFECTS));
     cases.extend(list_small_cases(
         "snapshots",

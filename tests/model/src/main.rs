@@ -7,6 +7,7 @@
 mod abandoned_flushes;
 mod abandoned_writes;
 mod admission;
+mod backup;
 mod cases;
 mod checker;
 mod clock;

@@ -4,6 +4,7 @@
 #![forbid(unsafe_code)]
 
 pub mod abandonment;
+pub mod backups;
 pub mod client;
 mod collections;
 pub mod damage_oracle;

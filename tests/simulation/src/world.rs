@@ -20,6 +20,7 @@ use tierkv_runtime::{Env, Executor, SeededRandom, Task, TaskClass};
 use tierkv_store::MemoryBackend;
 use tokio::time::{Instant, sleep};
 
+use crate::backups::Connector;
 use crate::damage_oracle::DamageOracle;
 use crate::failure::{Check, FailureLog};
 use crate::monitor::BucketMonitor;
@@ -61,6 +62,8 @@ pub struct World {
     /// True time, and tasks that no fault affects.
     pub env: Env,
     pub backend: MemoryBackend,
+    /// The bucket of a backup.
+    pub backup_backend: MemoryBackend,
     pub network: MemoryNetwork,
     pub monitor: Arc<BucketMonitor>,
     pub damage_oracle: DamageOracle,
@@ -124,7 +127,10 @@ impl World {
             process: Mutex::default(),
         };
         let machines = (0..parameters.node_count).map(create_machine).collect();
+        let backup_backend = MemoryBackend::new(seed);
+        backup_backend.set_latency(parameters.store_latency);
         let world = Self {
+            backup_backend,
             parameters,
             scheduler,
             env,
@@ -257,7 +263,8 @@ impl World {
     }
 
     /// Returns the error with which the process exits.
-    async fn run_node(&self, env: Env, config: NodeConfig, process: &Arc<Process>) -> String {
+    async fn run_node(&self, env: Env, mut config: NodeConfig, process: &Arc<Process>) -> String {
+        config.engine.backup_connector = Some(Arc::new(Connector(self.backup_backend.clone())));
         let network = self.network.create_endpoint(config.cluster.peer_address);
         *process.socket.lock() = network.get_socket_id().map(|id| (self.network.clone(), id));
         let node =

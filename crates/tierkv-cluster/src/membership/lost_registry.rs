@@ -21,6 +21,7 @@ use crate::config::ClusterConfig;
 use crate::error::ClusterError;
 
 /// The epoch of a namespace that no node has served and no repair has changed is at most this.
+/// That of a promoted backup is higher, but it is released without an owner.
 const MAX_UNUSED_EPOCH: u64 = 1;
 
 /// What a cache directory remembers of the processes that have used it.
@@ -89,7 +90,10 @@ async fn is_registry_lost(
     }
     let is_used = !history.is_new
         || match read_head(store, 0).await {
-            Ok(head) => head.manifest.owner.is_some() || head.manifest.epoch > MAX_UNUSED_EPOCH,
+            Ok(head) => {
+                head.manifest.owner.is_some()
+                    || (head.manifest.epoch > MAX_UNUSED_EPOCH && !head.manifest.is_released)
+            }
             Err(EngineError::Store(error)) => return Err(error.into()),
             Err(_) => true,
         };

@@ -215,6 +215,7 @@ impl Committer {
         let (last_batch, clock_ms) =
             (logs.last().map_or(0, |log| log.batch.number), proposal.clock_ms);
         namespace.ledger.update_proposal(&mut proposal);
+        namespace.journaled_backup.update_proposal(&mut proposal);
         if is_bug_planted("gc_unpublished") {
             namespace.delete_tables_early(&update.removed_tables).await;
         }

@@ -168,6 +168,11 @@ impl Ledger {
         &self.lost_erasures
     }
 
+    #[inline]
+    pub fn has_backup(&self) -> bool {
+        self.engine.backup.has_backup()
+    }
+
     pub fn has_erase_blocks(&self) -> bool {
         self.engine.get_features().contains(Feature::EraseBlocks)
     }

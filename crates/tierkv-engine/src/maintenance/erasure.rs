@@ -206,6 +206,7 @@ impl Namespace {
                         .sleep_by_settings(ClusterSettings::get_erasure_confirmation_delay)
                         .await;
                     self.delete_unnamed_objects(&streams).await;
+                    self.wait_for_backup_erasure(confirmed_ms).await;
                     record_probe("engine.erasure_completed");
                     let _ = self
                         .publish_change(Change::ErasedBefore(confirmed_ms, streams.clone()))

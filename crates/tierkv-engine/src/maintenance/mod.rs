@@ -45,6 +45,7 @@ impl Namespace {
         self.spawn_task(TaskClass::Control, self.clone().start_ledger().map(drop));
         self.spawn_task(TaskClass::Control, self.clone().publish_missed_times().map(drop));
         self.spawn_task(TaskClass::Control, self.clone().run_snapshot_schedule().map(drop));
+        self.spawn_task(TaskClass::Control, self.clone().announce_backups());
         self.start_periodic_tasks();
         self.resume_ingest();
         self.spawn_task(TaskClass::Control, self.clone().finish_inherited_drop());

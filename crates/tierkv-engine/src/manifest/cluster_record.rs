@@ -32,7 +32,12 @@ pub async fn read_cluster_record(store: &Store) -> Result<ClusterRecord, EngineE
         }
         (record, _) => record,
     };
-    record.ok_or(EngineError::NotInitialized)
+    let record = record.ok_or(EngineError::NotInitialized)?;
+    // Its manifests lack the deletes of its journal.
+    record
+        .source
+        .clone()
+        .map_or(Ok(record), |source| Err(EngineError::NotPromoted { url: source.url }))
 }
 
 /// Like [`read_cluster_record`], but a 404 for a record that a listing shows is a transient error.

@@ -1,5 +1,7 @@
 //! A transaction's use of the deletion ledger: adding entries, and filtering imported rows.
 
+use std::collections::BTreeSet;
+
 use tierkv_format::ledger::{Deletion, LedgerEntry, find_ttl_class};
 use tierkv_format::{Expiry, Key, OwnedKey, Position, RecordKind};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
@@ -21,6 +23,8 @@ pub(super) struct Deletions<'a> {
     imported_write_count: usize,
     mirror_id: Option<u64>,
     source_error: Option<SourceError>,
+    /// The rows with a new entry, if the cluster has a backup (Z4).
+    pub journaled_positions: BTreeSet<Position>,
 }
 
 impl<'a> Deletions<'a> {
@@ -32,6 +36,7 @@ impl<'a> Deletions<'a> {
             imported_write_count: 0,
             mirror_id: None,
             source_error: None,
+            journaled_positions: BTreeSet::new(),
         }
     }
 
@@ -166,6 +171,9 @@ impl Transaction<'_> {
             position_hash,
             ..LedgerEntry::default()
         };
+        if ledger.has_backup() {
+            self.deletions.journaled_positions.insert(key.position);
+        }
         let entry_key = ledger_key.compute_entry_key(key, deletion);
         self.add_write(entry.to_record(entry_key.view()));
         if deletion == Deletion::Erase {

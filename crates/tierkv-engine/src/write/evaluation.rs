@@ -12,6 +12,7 @@ use super::ticket::{Evaluation, Outcome};
 use super::transaction::Transaction;
 use super::watch::Watch;
 use super::writer::{WriteContext, WriteState, Writer};
+use crate::backup::JournalEntry;
 use crate::clock::TimeBounds;
 use crate::error::{ReadError, WriteError};
 use crate::expiry::ExpiryDependencies;
@@ -24,6 +25,8 @@ pub(super) struct Conditions<'a> {
     pub request_id: Option<&'a RequestId>,
     pub watches: &'a [Watch],
     pub admission: Admission,
+    /// Only a ticket can wait for the backup's journal.
+    pub has_ticket: bool,
 }
 
 impl Writer {
@@ -36,8 +39,13 @@ impl Writer {
         admission: Admission,
     ) -> Option<Evaluation> {
         let WriteRequest { slot, request_id, watches, evaluate, read_keys, .. } = request;
-        let conditions =
-            Conditions { slot: *slot, request_id: request_id.as_ref(), watches, admission };
+        let conditions = Conditions {
+            slot: *slot,
+            request_id: request_id.as_ref(),
+            watches,
+            admission,
+            has_ticket: true,
+        };
         self.context.clock.get_time();
         self.evaluate_commands(state, conditions, &mut inputs, evaluate)
             .map_err(|missing_keys| read_keys.extend(missing_keys))
@@ -45,6 +53,7 @@ impl Writer {
     }
 
     /// Fails, without any effect, with the keys whose records the check of erase blocks needs as inputs.
+    /// It fails with none if the request needs a ticket.
     pub(super) fn evaluate_commands(
         &self,
         state: &mut WriteState,
@@ -82,7 +91,8 @@ impl Writer {
         let now_ms = time.now_ms;
         if let Some(request_id) = request.request_id {
             if is_repeat(&inputs[0]) {
-                return Ok(evaluate_repeat(request_id, &inputs[0]));
+                let journal = self.wait_for_repeated_deletes(state, &inputs[0]);
+                return Ok(Evaluation { journal, ..evaluate_repeat(request_id, &inputs[0]) });
             }
             // The floor is read after the record, which compaction drops only below a published floor.
             let floor_ms = self
@@ -105,6 +115,7 @@ impl Writer {
                 record_probe("engine.block_check_needs_records");
                 Err(std::mem::take(&mut transaction.blocks.missing_keys))
             }
+            Err(WriteError::NotJournaled) => Err(Vec::new()),
             result => Ok(result.unwrap_or_else(Evaluation::from)),
         }
     }
@@ -165,6 +176,10 @@ impl Writer {
         if !transaction.blocks.missing_keys.is_empty() {
             return Err(WriteError::Erased);
         }
+        let is_journaled = !transaction.deletions.journaled_positions.is_empty();
+        if is_journaled && !request.has_ticket {
+            return Err(WriteError::NotJournaled);
+        }
         transaction.blocks.update_counters(&self.context.engine.counters);
         let is_imported = transaction.has_only_imported_writes();
         transaction.record_tracked_writes();
@@ -196,6 +211,7 @@ impl Writer {
             let record = RequestRecord {
                 id_time_ms: request_id.id_time_ms,
                 recorded_at_ms: now_ms,
+                is_journaled,
                 outcome,
             };
             transaction.add_write(record.to_record(request_id.get_key()));
@@ -218,6 +234,7 @@ impl Writer {
                 result: Ok(outcome),
                 batch: batch.unwrap_or(0),
                 may_apply: false,
+                journal: None,
             });
         } else if request.admission != Admission::Continued
             && (self.is_overloaded(state, now_ms)
@@ -238,6 +255,7 @@ impl Writer {
         }
         let mut slot_queue = state.slot_queues.get_mut(&request.slot);
         transaction.blocks.update_filter();
+        let journaled_records = is_journaled.then(|| transaction.list_journaled_records());
         let (versions, changes) = transaction.take_writes();
         for version in versions {
             state.watches.mark_changed(version.get_key().position);
@@ -252,8 +270,16 @@ impl Writer {
         if state.queue.get_unsent_state() != former_state {
             self.context.commit_wakeup.notify_one();
         }
+        let journal = journaled_records.and_then(|records| {
+            self.journal_deletes(JournalEntry { batch, records, ..JournalEntry::default() })
+        });
         let batch = if is_bug_planted("ack_before_publish") { 0 } else { batch };
-        Ok(Evaluation { result: Ok(Outcome { reply, confirmation: None }), batch, may_apply: true })
+        Ok(Evaluation {
+            result: Ok(Outcome { reply, confirmation: None }),
+            batch,
+            may_apply: true,
+            journal,
+        })
     }
 
     /// Orders `transaction`, whose reply waits for `batch`, before the expiry of the data that it used.
@@ -287,8 +313,13 @@ impl Writer {
     /// Queues a record without effect in `slot`, so that its batch has a log.
     pub fn queue_filler_record(&self, slot: u16) {
         let mut state = self.state.lock();
-        let conditions =
-            Conditions { slot, request_id: None, watches: &[], admission: Admission::Continued };
+        let conditions = Conditions {
+            slot,
+            request_id: None,
+            watches: &[],
+            admission: Admission::Continued,
+            has_ticket: false,
+        };
         if state.is_accepting {
             let _ =
                 self.evaluate_commands(&mut state, conditions, &mut Inputs::new(), |transaction| {
@@ -318,5 +349,6 @@ fn evaluate_repeat(request_id: &RequestId, input: &Input) -> Evaluation {
         result,
         batch: if is_bug_planted("early_duplicate_reply") { 0 } else { input.batch },
         may_apply: true,
+        journal: None,
     }
 }

@@ -7,6 +7,7 @@ mod deletions;
 mod drain;
 mod evaluation;
 mod inputs;
+mod journaling;
 mod loading;
 mod overload;
 mod queue;

@@ -95,7 +95,7 @@ impl Namespace {
         evaluate: impl FnOnce(&mut Transaction) -> Vec<u8>,
     ) -> Option<Ticket> {
         self.get_time();
-        let evaluation = self.writer.try_evaluate(slot, admission, read_keys, evaluate)?;
+        let evaluation = self.writer.try_evaluate(slot, admission, true, read_keys, evaluate)?;
         Some(Ticket { progress: self.progress.clone(), stage: Stage::Evaluated(evaluation) })
     }
 
@@ -110,7 +110,7 @@ impl Namespace {
         evaluate: impl FnOnce(&mut Transaction),
     ) -> Option<Result<Evaluated, WriteError>> {
         let Evaluation { result, batch, .. } =
-            self.writer.try_evaluate(slot, admission, read_keys, |transaction| {
+            self.writer.try_evaluate(slot, admission, false, read_keys, |transaction| {
                 evaluate(transaction);
                 Vec::new()
             })?;

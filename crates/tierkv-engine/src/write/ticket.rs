@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::sync::{Notify, oneshot};
 
+use crate::backup::JournalWait;
 use crate::error::WriteError;
 
 /// The batches that are published and visible.
@@ -94,11 +95,13 @@ pub(super) struct Evaluation {
     pub batch: u64,
     /// Whether `batch` holds this request or an earlier attempt of it.
     pub may_apply: bool,
+    /// What the reply to a delete also waits for, if the cluster has a backup (Z4).
+    pub journal: Option<JournalWait>,
 }
 
 impl From<WriteError> for Evaluation {
     fn from(error: WriteError) -> Self {
-        Self { result: Err(error), batch: 0, may_apply: false }
+        Self { result: Err(error), batch: 0, may_apply: false, journal: None }
     }
 }
 
@@ -136,6 +139,7 @@ impl Ticket {
                 result: Ok(Outcome { reply, confirmation: None }),
                 batch,
                 may_apply: true,
+                journal: None,
             }) => Some((*batch, std::mem::take(reply))),
             _ => None,
         }
@@ -148,10 +152,14 @@ impl Ticket {
         }
         let Stage::Evaluated(evaluation) = &mut self.stage else { return None };
         Some(match self.progress.get_batch_result(evaluation.batch)? {
-            Ok(()) => std::mem::replace(
-                &mut evaluation.result,
-                Err(WriteError::Internal("the result was already taken")),
-            ),
+            Ok(()) => {
+                (evaluation.journal.as_ref().map_or(Some(Ok(())), JournalWait::get_result)?).and(
+                    std::mem::replace(
+                        &mut evaluation.result,
+                        Err(WriteError::Internal("the result was already taken")),
+                    ),
+                )
+            }
             Err(error) if evaluation.may_apply => Err(error),
             Err(_) => Err(WriteError::NotOwner),
         })
@@ -169,8 +177,11 @@ impl Ticket {
     /// Waits for the result. The caller applies `write_timeout`. The future is safe to cancel.
     pub async fn wait(&mut self) -> Result<Outcome, WriteError> {
         self.wait_until_evaluated().await;
-        if let Stage::Evaluated(evaluation) = &self.stage {
-            let _ = self.progress.wait_for_batch(evaluation.batch).await;
+        if let Stage::Evaluated(evaluation) = &mut self.stage
+            && self.progress.wait_for_batch(evaluation.batch).await.is_ok()
+            && let Some(journal) = &mut evaluation.journal
+        {
+            journal.wait_for_result().await;
         }
         self.try_take().expect("the batch is visible or the namespace is fenced")
     }

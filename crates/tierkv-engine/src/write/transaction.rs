@@ -334,6 +334,19 @@ impl<'a> Transaction<'a> {
         writes.filter(|(position, _)| !is_request(*position)).collect()
     }
 
+    /// Returns every write, and each deleted row, whose earlier delete the journal may lack (Z4).
+    #[cold]
+    pub(super) fn list_journaled_records(&self) -> Vec<Record> {
+        let positions = &self.deletions.journaled_positions;
+        (self.versions.iter())
+            .filter(|each| each.is_written || positions.contains(&each.get_key().position))
+            .map(|version| match &version.content {
+                Content::Patched(record, patch) => record.view().to_record().apply_patch(patch),
+                content => content.view().to_record(),
+            })
+            .collect()
+    }
+
     /// Ends the transaction. Also returns the buffer that each [`Difference`] refers to.
     #[inline]
     pub(super) fn take_writes(&mut self) -> (impl Iterator<Item = Version>, &[u8]) {

@@ -28,6 +28,7 @@ use super::submit::WriteRequest;
 use super::ticket::{Evaluation, Outcome, Progress, Stage};
 use super::transaction::Transaction;
 use super::watch::{Watch, WatchRegistry};
+use crate::backup::JournalEntry;
 use crate::clock::{NamespaceClock, QueuedExpiries};
 use crate::engine::Engine;
 use crate::error::{ReadError, TreeError, WriteError};
@@ -202,6 +203,7 @@ impl Writer {
         self: &Arc<Self>,
         slot: u16,
         admission: Admission,
+        has_ticket: bool,
         read_keys: impl Iterator<Item = Key<'a>>,
         evaluate: impl FnOnce(&mut Transaction) -> Vec<u8>,
     ) -> Option<Evaluation> {
@@ -213,7 +215,7 @@ impl Writer {
         append_inputs(inputs, read_keys, |key| state.inputs.get_input(key, None))
             .ok()?
             .then_some(())?;
-        let conditions = Conditions { slot, request_id: None, watches: &[], admission };
+        let conditions = Conditions { slot, request_id: None, watches: &[], admission, has_ticket };
         self.evaluate_commands(&mut state, conditions, inputs, evaluate).ok()
     }
 
@@ -256,6 +258,11 @@ impl Writer {
                 result: Ok(Outcome { reply: Vec::new(), confirmation: None }),
                 batch,
                 may_apply: true,
+                journal: self.journal_deletes(JournalEntry {
+                    batch,
+                    is_clearing: true,
+                    ..JournalEntry::default()
+                }),
             }
         } else {
             WriteError::NotOwner.into()

@@ -71,7 +71,7 @@ async fn merge_resumes_after_each_restart_without_double_space() {
 async fn full_compaction_erases_each_kind_of_obsolete_data() {
     let request = |id_time_ms| {
         let outcome = Some((&[0; 16], &b"secret"[..]));
-        RequestRecord { id_time_ms, recorded_at_ms: 10, outcome }
+        RequestRecord { id_time_ms, recorded_at_ms: 10, is_journaled: false, outcome }
             .to_record(Key { position: 1, bytes: b"id" })
     };
     let expiry = Expiry { key_ms: Some(10), ..Expiry::NEVER };

@@ -28,7 +28,8 @@ fn create_config() -> TreeConfig {
 fn create_request(index: usize, id_time_ms: Option<u64>) -> Record {
     let name = format!("request{index}");
     let key = Key { position: hash_key(&name).position | 1, bytes: name.as_bytes() };
-    RequestRecord { id_time_ms, recorded_at_ms: 0, outcome: None }.to_record(key)
+    RequestRecord { id_time_ms, recorded_at_ms: 0, is_journaled: false, outcome: None }
+        .to_record(key)
 }
 
 /// Returns a disk with the metadata and `hot_rows`, from which the SSD cache can prove no absence.

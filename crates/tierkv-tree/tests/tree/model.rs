@@ -120,7 +120,13 @@ impl Simulation {
         if key.position & 1 == 1 {
             let outcome = Some((&[0; 16], &value[..]));
             let id_time_ms = (index % 8 == 3).then_some(now_ms);
-            return RequestRecord { id_time_ms, recorded_at_ms: now_ms, outcome }.to_record(key);
+            return RequestRecord {
+                id_time_ms,
+                recorded_at_ms: now_ms,
+                is_journaled: false,
+                outcome,
+            }
+            .to_record(key);
         }
         if self.random.random_ratio(1, 4) {
             return Record::new_tombstone(key);

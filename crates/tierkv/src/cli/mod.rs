@@ -1,6 +1,7 @@
 //! The subcommands.
 
 mod admin;
+mod backup;
 mod bulk;
 mod client;
 mod cluster_settings;
@@ -70,6 +71,10 @@ enum Command {
     Restore(restore::RestoreArgs),
     /// Delete all keys with a prefix, in seconds
     Drop(prefix_drop::DropArgs),
+    /// Copy the cluster to a second bucket, once or continuously
+    Backup(backup::BackupArgs),
+    /// Make a backup a cluster
+    Promote(backup::PromoteArgs),
     /// Load Parquet, CSV or JSON Lines files into hashes or strings
     Import(Box<bulk::ImportArgs>),
     /// Copy a live Redis or Valkey, follow its changes, and compare the two sides
@@ -136,6 +141,8 @@ pub fn run_command(arguments: Vec<OsString>) -> Result<()> {
         }
         Command::Restore(args) => block_on_all_cores(restore::run_restore(args, main_time)),
         Command::Drop(args) => block_on_all_cores(prefix_drop::run_drop(args, main_time)),
+        Command::Backup(args) => block_on_all_cores(backup::run_backup(args)),
+        Command::Promote(args) => block_on_all_cores(backup::run_promote(args)),
         Command::Import(args) => bulk::run_import(*args, main_time),
         Command::Migrate(args) => block_on(migrate::run_migrate(args)),
         Command::Warm(args) => bulk::run_warm(&args),

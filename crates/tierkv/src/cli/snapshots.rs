@@ -70,7 +70,7 @@ pub fn parse_snapshot_id(text: &str) -> Result<u64, &'static str> {
         .ok_or("expected an ID from `tierkv snapshot list`, such as 2026-05-01T08:00:00Z")
 }
 
-fn format_time(time_ms: u64) -> String {
+pub fn format_time(time_ms: u64) -> String {
     let time = UNIX_EPOCH + Duration::from_millis(time_ms.min(MAX_TIME_MS));
     humantime::format_rfc3339_millis(time).to_string().replace(".000Z", "Z")
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use tierkv_format::{SegmentId, SegmentInfo, decode_segment};
 
-use crate::harness::{Client, Cluster, Reply, wait_until};
+use crate::harness::{Client, Cluster, ObjectStore, Reply, wait_until};
 use crate::model::Model;
 
 const DEADLINE: Duration = Duration::from_secs(8);
@@ -33,7 +33,7 @@ fn list_marker_indexes(bytes: &[u8]) -> BTreeSet<usize> {
 type Locations = BTreeMap<String, BTreeSet<usize>>;
 
 /// Searches the raw bytes of all objects, and the decompressed records of all segments.
-fn search_objects(cluster: &Cluster) -> Locations {
+pub fn search_objects(store: &ObjectStore) -> Locations {
     let search = |(key, bytes): (String, Bytes)| {
         let info = SegmentId::parse_object_key(&key)
             .and_then(|id| SegmentInfo::from_footer(id, &bytes).ok());
@@ -45,11 +45,11 @@ fn search_objects(cluster: &Cluster) -> Locations {
         }
         (key, indexes)
     };
-    let results = cluster.store.read_all_objects().into_iter().map(search);
+    let results = store.read_all_objects().into_iter().map(search);
     results.filter(|(_, indexes)| !indexes.is_empty()).collect()
 }
 
-fn search_cache_files(cluster: &Cluster, nodes: impl IntoIterator<Item = usize>) -> Locations {
+pub fn search_cache_files(cluster: &Cluster, nodes: impl IntoIterator<Item = usize>) -> Locations {
     let directories = nodes.into_iter().map(|index| cluster.get_cache_directory(index));
     // Running nodes delete files during the walk.
     let files = directories.flat_map(walkdir::WalkDir::new).flatten();
@@ -62,18 +62,18 @@ fn search_cache_files(cluster: &Cluster, nodes: impl IntoIterator<Item = usize>)
     results.filter(|(_, indexes)| !indexes.is_empty()).collect()
 }
 
-fn format_marker(index: usize) -> String {
+pub fn format_marker(index: usize) -> String {
     format!("{MARKER}{index:02}")
 }
 
-fn run_checked(client: &mut Client, line: &str) -> Reply {
+pub fn run_checked(client: &mut Client, line: &str) -> Reply {
     let reply = client.run_command(&line.split(' ').collect::<Vec<_>>());
     assert_eq!(reply.get_error_code(), None, "{line}: {reply:?}");
     reply
 }
 
 /// Returns the receipt.
-fn erase_key(client: &mut Client, key: &str) -> String {
+pub fn erase_key(client: &mut Client, key: &str) -> String {
     match run_checked(client, &format!("ERASE {key}")) {
         Reply::Integer(integer) => integer.to_string(),
         Reply::Text(text) => text,
@@ -108,7 +108,7 @@ impl Scenario {
         }
         wait_until("the markers are in table segments and cache files", || {
             model.write_round(&mut client);
-            search_objects(&cluster).keys().any(|key| key.contains("/table/"))
+            search_objects(&cluster.store).keys().any(|key| key.contains("/table/"))
                 && !search_cache_files(&cluster, 0..3).is_empty()
         });
         Self { cluster, client, model, receipts: Vec::new() }
@@ -148,7 +148,8 @@ impl Scenario {
         assert_eq!(complete.len() + select("pending").len(), KEY_COUNT, "{replies:?}");
         if !complete.is_empty() {
             let files = search_cache_files(&self.cluster, 0..3);
-            for (location, indexes) in files.into_iter().chain(search_objects(&self.cluster)) {
+            for (location, indexes) in files.into_iter().chain(search_objects(&self.cluster.store))
+            {
                 assert!(
                     complete.len() < KEY_COUNT && indexes.is_disjoint(&complete),
                     "{location} holds {indexes:?}; complete: {complete:?}"
@@ -197,7 +198,7 @@ fn erase_while_a_node_is_down() -> (Scenario, usize) {
     let start = Instant::now();
     wait_until("the store is clean and the deadline has passed", || {
         assert_eq!(scenario.count_complete_receipts(), 0);
-        start.elapsed() > DEADLINE && search_objects(&scenario.cluster).is_empty()
+        start.elapsed() > DEADLINE && search_objects(&scenario.cluster.store).is_empty()
     });
     assert!(holds_marker(&scenario.cluster, index));
     (scenario, index)

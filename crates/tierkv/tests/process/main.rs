@@ -1,5 +1,6 @@
 //! Tests of the `tierkv` binary as separate processes. `TIERKV_TEST_STORE=minio` selects MinIO.
 
+mod backup;
 mod bench;
 mod bucket_rules;
 mod bulk;

@@ -3,6 +3,7 @@
 #![cfg(debug_assertions)]
 
 mod abandoned_writes;
+mod backups;
 mod clocks;
 mod collections;
 mod delete_holds;

@@ -143,6 +143,7 @@ impl ServeOptions {
         let NodeConfig { engine, tree, .. } = node;
         engine.default_settings =
             engine.default_settings.apply_stored(&self.cluster_settings.to_stored_settings());
+        engine.backup_connector = Some(std::sync::Arc::new(self.location.clone()));
         engine.ledger_key = self.ledger_key_file.as_deref().map(read_ledger_key).transpose()?;
         // A small merge spends most of its time waiting for the store.
         engine.compaction_concurrency *= self.threads.unwrap_or_else(get_core_count).min(8);

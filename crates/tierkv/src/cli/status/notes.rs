@@ -17,6 +17,8 @@ const MAX_COMPACTION_DEBT: f64 = 0.5;
 const MAX_CONNECTION_RATIO: f64 = 0.9;
 /// The namespaces of the busiest node over the mean.
 const MAX_LOAD_RATIO: f64 = 1.25;
+/// The threshold of the alert `TierkvBackupLate`.
+const MAX_BACKUP_LAG_MS: u64 = 120_000;
 const MAX_NAMESPACE_NOTE_COUNT: usize = 24;
 
 fn exceeds_limit(value: &Value, limit: f64) -> bool {
@@ -184,6 +186,27 @@ fn find_lifecycle_note(report: &Report) -> Option<&'static str> {
     )
 }
 
+fn list_backup_notes(report: &Report) -> impl Iterator<Item = String> {
+    let list_values = |name| report.nodes.iter().map(move |node| &node.statistics["engine"][name]);
+    let is_reported = |name| list_values(name).any(|value| *value == true);
+    let lag_ms = list_values("backup_lag_ms").filter_map(Value::as_u64).filter(|ms| *ms > 0).min();
+    let lag_note = lag_ms.map(|lag_ms| {
+        let remedy = match is_reported("is_backup_continuous") {
+            true if lag_ms <= MAX_BACKUP_LAG_MS => "",
+            true => " Check `tierkv backup --follow`.",
+            false => " Erasure waits until `tierkv backup` runs again.",
+        };
+        format!("The backup lags by {}.{remedy}", format_age(lag_ms + 999))
+    });
+    let failure_note = is_reported("is_backup_failing").then_some(
+        "The backup takes no deletes, so they get INDETERMINATE; the nodes' logs have the cause.",
+    );
+    let former_note = list_values("former_store_count").any(|count| exceeds_limit(count, 0.0)).then_some(
+        "Erasure waits for the bucket from before a promotion. Destroy it, and run `tierkv backup --forget`.",
+    );
+    lag_note.into_iter().chain(failure_note.into_iter().chain(former_note).map(String::from))
+}
+
 fn find_balance_note(namespace_count: usize, node_count: usize) -> Option<String> {
     let max_count = namespace_count.div_ceil(node_count.max(1));
     let load_ratio = (max_count * node_count) as f64 / namespace_count as f64;
@@ -205,6 +228,7 @@ pub fn list_notes(report: &Report) -> Vec<String> {
     let owners = report.nodes.iter().filter(|node| node.state == "active" && !node.is_entry_only);
     notes.extend(find_balance_note(report.namespaces.len(), owners.count()));
     notes.extend(find_lifecycle_note(report).map(String::from));
+    notes.extend(list_backup_notes(report));
     if report.is_upgrade_pending {
         notes.push(
             "The cluster has an earlier format. Run `tierkv upgrade` once every node runs this \

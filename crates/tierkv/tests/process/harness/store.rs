@@ -47,11 +47,16 @@ pub struct ObjectStore {
 
 impl ObjectStore {
     pub fn start(kind: StoreKind) -> Self {
+        Self::start_with_url(kind, "s3://bucket/cluster")
+    }
+
+    pub fn start_with_url(kind: StoreKind, url: &str) -> Self {
         let (directory, mut ports) = (tempfile::tempdir().unwrap(), PortAllocator::new(None));
         let (address, data_directory) =
             (ports.allocate_address().unwrap(), directory.path().join("data"));
         std::fs::create_dir_all(data_directory.join("bucket")).unwrap();
-        let launcher = Launcher::new(BINARY, "bucket", address);
+        let launcher =
+            Launcher { store_url: url.into(), ..Launcher::new(BINARY, "bucket", address) };
         let mut command = create_stand_in_command(&launcher.binary, address, &data_directory);
         if kind == StoreKind::Minio {
             command = create_minio_command(address, directory.path());

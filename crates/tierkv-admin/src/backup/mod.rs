@@ -1,0 +1,232 @@
+//! A copy of a cluster in a second bucket. See `docs/design/protocol.md`, rules Z1 to Z7.
+//!
+//! A *pass* copies every namespace, and then deletes the journal objects that it listed at its start.
+
+mod namespace;
+mod objects;
+mod promotion;
+mod registration;
+mod scripts;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::{StreamExt, stream};
+use namespace::{NamespaceState, NotAnnounced};
+use objects::{delete_objects, list_journal, read_object, replace_object, retry_step};
+pub use promotion::PromotionSummary;
+use tierkv_engine::{ClusterSettings, LogReader, read_cluster_record, update_cluster_record};
+use tierkv_format::backup::{
+    BackupFence, BackupProgress, FENCE_KEY, NamespaceProgress, PROGRESS_KEY,
+};
+use tierkv_format::{ClusterRecord, NamespaceId};
+use tierkv_runtime::TaskClass;
+use tierkv_runtime::instrument::is_bug_planted;
+use tierkv_store::Priority;
+use tierkv_tree::TreeContext;
+use tokio::sync::{Mutex, Semaphore};
+use tokio::time::{Instant, sleep};
+
+use crate::Admin;
+use crate::cluster_record::recover_record;
+
+const MAX_PASS_INTERVAL: Duration = Duration::from_secs(20);
+const CONCURRENT_NAMESPACE_COUNT: usize = 48;
+/// The memory of the table objects that are being copied.
+const MAX_COPIED_BYTES: u64 = 1 << 30;
+/// A node of a large cluster reads the cluster record less often than once a minute.
+const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(120);
+const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// A namespace fails after this many attempts in a row that copied nothing new.
+const MAX_ATTEMPT_COUNT: u32 = 5;
+
+/// An error that no repetition ends.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct BackupEnded(String);
+
+impl BackupEnded {
+    fn for_promotion() -> Self {
+        Self("the backup was promoted or destroyed".into())
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct PassSummary {
+    /// The backup has every write that was acknowledged before this time.
+    pub start_ms: u64,
+    pub copied_bytes: u64,
+    /// The time between the starts of two passes of a continuous backup.
+    pub interval: Duration,
+}
+
+/// Several processes may run passes at once, and each may stop at any request.
+pub struct Backup {
+    id: u64,
+    source: Admin,
+    copy: Admin,
+    /// No node ran after the registration, so every later owner journals from its start (Z1).
+    is_source_stopped: bool,
+    source_context: Arc<TreeContext>,
+    namespaces: Vec<Mutex<NamespaceState>>,
+    proven_scripts: Mutex<BTreeSet<String>>,
+    copy_permits: Semaphore,
+    copied_bytes: AtomicU64,
+}
+
+impl Backup {
+    /// `copy` is the result of [`Admin::register_backup`].
+    pub fn new(source: Admin, copy: Admin, is_source_stopped: bool) -> Arc<Self> {
+        Arc::new(Self {
+            id: copy.cluster_record.source.as_ref().map_or(0, |source| source.id),
+            source_context: source.create_tree_context(),
+            namespaces: (0..source.cluster_record.namespace_count)
+                .map(|_| Mutex::default())
+                .collect(),
+            source,
+            copy,
+            is_source_stopped,
+            proven_scripts: Mutex::default(),
+            copy_permits: Semaphore::new(MAX_COPIED_BYTES as usize),
+            copied_bytes: AtomicU64::default(),
+        })
+    }
+
+    /// `report_progress` gets the number of finished namespaces.
+    pub async fn run_pass(
+        self: &Arc<Self>,
+        is_continuous: bool,
+        report_progress: impl Fn(usize),
+    ) -> Result<PassSummary> {
+        let former_bytes = self.copied_bytes.load(Relaxed);
+        let (start_ms, journal_keys, record) = retry_step(|| self.start_pass()).await?;
+        let namespaces = self.copy_namespaces(report_progress).await?;
+        let progress = BackupProgress { backup_id: self.id, start_ms, is_continuous, namespaces };
+        retry_step(|| self.finish_pass(&progress, &journal_keys)).await?;
+        let deadline = ClusterSettings::default().apply_stored(&record.settings).erasure_deadline;
+        Ok(PassSummary {
+            start_ms,
+            copied_bytes: self.copied_bytes.load(Relaxed) - former_bytes,
+            interval: MAX_PASS_INTERVAL.min(deadline / 32),
+        })
+    }
+
+    /// Copies the settings and scripts. Returns the time, the journal's objects, and the source's record.
+    async fn start_pass(&self) -> Result<(u64, BTreeSet<String>, ClusterRecord)> {
+        let Admin { env, store, .. } = &self.copy;
+        let start_ms = self.source.store.read_validated_time_ms().await?;
+        let journal_keys = list_journal(store).await?;
+        let script_keys = scripts::list_scripts(store).await?;
+        let record = read_cluster_record(&self.source.store).await?;
+        if record.backup.as_ref().is_none_or(|backup| backup.id != self.id) {
+            bail!(BackupEnded("the cluster has forgotten this backup".into()));
+        }
+        self.check_fence().await?;
+        let copy_settings = |copy: &mut ClusterRecord| {
+            if let Some(source) = copy.source.clone().filter(|_| copy.is_same_cluster(&record)) {
+                *copy = ClusterRecord {
+                    revision: copy.revision,
+                    earlier_revisions: copy.earlier_revisions.clone(),
+                    features: copy.features.union(record.features),
+                    ..registration::create_copy_record(&record, source)
+                };
+            }
+        };
+        update_cluster_record(env, store, copy_settings).await?;
+        self.copy_scripts(&script_keys).await?;
+        Ok((start_ms, journal_keys, record))
+    }
+
+    async fn check_fence(&self) -> Result<()> {
+        match read_object::<BackupFence>(&self.copy.store, FENCE_KEY).await? {
+            Some(fence) if fence == BackupFence { backup_id: self.id, is_closed: false } => Ok(()),
+            Some(_) => bail!(BackupEnded::for_promotion()),
+            None => {
+                recover_record(&self.copy.store).await.context("the backup may be destroyed")?;
+                bail!("the backup lacks {FENCE_KEY}; promote it, or destroy and forget it")
+            }
+        }
+    }
+
+    /// A namespace that fails does not stop the others.
+    async fn copy_namespaces(
+        self: &Arc<Self>,
+        report_progress: impl Fn(usize),
+    ) -> Result<Vec<NamespaceProgress>> {
+        // The namespaces of one stream share their downloads if they run together.
+        let mut order = Vec::new();
+        for (namespace, state) in (0..).zip(&self.namespaces) {
+            order.push((state.lock().await.stream, namespace));
+        }
+        order.sort_unstable();
+        let reader = Arc::new(LogReader::for_many_namespaces(&self.source.store, Priority::Warmup));
+        let deadline = Instant::now() + ANNOUNCEMENT_TIMEOUT;
+        let start_copy = |(_, namespace): (_, NamespaceId)| {
+            let (backup, reader) = (self.clone(), reader.clone());
+            let task = async move {
+                (namespace, backup.copy_with_retries(namespace, reader, deadline).await)
+            };
+            self.copy.env.spawn(TaskClass::Background, task)
+        };
+        let mut copies =
+            stream::iter(order).map(start_copy).buffer_unordered(CONCURRENT_NAMESPACE_COUNT);
+        let mut namespaces = vec![NamespaceProgress::default(); self.namespaces.len()];
+        let (mut done_count, mut errors) = (0, Vec::new());
+        while let Some((namespace, result)) = copies.next().await {
+            match result {
+                Ok(progress) => namespaces[usize::from(namespace)] = progress,
+                Err(error) if error.is::<BackupEnded>() => return Err(error),
+                Err(error) => errors.push(error.context(format!("namespace {namespace}"))),
+            }
+            done_count += 1;
+            report_progress(done_count);
+            // So many failures mean an outage, for which each further namespace would wait too.
+            if errors.len() > CONCURRENT_NAMESPACE_COUNT {
+                break;
+            }
+        }
+        errors.into_iter().next().map_or(Ok(namespaces), Err)
+    }
+
+    async fn copy_with_retries(
+        self: &Arc<Self>,
+        namespace: NamespaceId,
+        mut reader: Arc<LogReader>,
+        announcement_deadline: Instant,
+    ) -> Result<NamespaceProgress> {
+        let mut state = self.namespaces[usize::from(namespace)].lock().await;
+        let mut failure_count = 0;
+        loop {
+            let stored_count = state.stored.len();
+            let error = match Box::pin(self.copy_namespace(namespace, &mut state, &reader)).await {
+                Ok(progress) => return Ok(progress),
+                Err(error) => error,
+            };
+            let is_waiting = error.is::<NotAnnounced>() && Instant::now() < announcement_deadline;
+            // During a long copy, compactions delete objects of the manifest that it started with.
+            failure_count =
+                if is_waiting || state.stored.len() > stored_count { 0 } else { failure_count + 1 };
+            ensure!(failure_count < MAX_ATTEMPT_COUNT && !error.is::<BackupEnded>(), error);
+            sleep(RETRY_DELAY * (1 << failure_count)).await;
+            reader = Arc::new(LogReader::for_one_namespace(&self.source.store, Priority::Warmup));
+        }
+    }
+
+    /// The copies have every batch of `journal_keys`, which were listed before they were read (Z3).
+    async fn finish_pass(
+        &self,
+        progress: &BackupProgress,
+        journal_keys: &BTreeSet<String>,
+    ) -> Result<()> {
+        let store = &self.copy.store;
+        if is_bug_planted("backup_deletes_later_journal") {
+            objects::delete_journal(store).await?;
+        }
+        delete_objects(store, journal_keys.iter().cloned()).await?;
+        replace_object(store, PROGRESS_KEY, progress, |stored| stored == progress).await
+    }
+}

@@ -1,0 +1,257 @@
+//! Makes one namespace of the backup a copy of a published state of the source (Z2, Z3).
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use anyhow::{Result, bail, ensure};
+use futures::future::try_join_all;
+use futures::{StreamExt, stream};
+use tierkv_engine::LogReader;
+use tierkv_format::backup::{CopyInfo, NamespaceProgress};
+use tierkv_format::id::list_segment_prefixes;
+use tierkv_format::{
+    Manifest, NamespaceId, ObjectInfo, SegmentId, SegmentKind, StreamId, TreeManifest,
+};
+use tierkv_runtime::TaskClass;
+use tierkv_runtime::instrument::is_bug_planted;
+use tierkv_store::{Download, ListedName, Object, Priority};
+use tierkv_tree::Tree;
+
+use super::objects::{delete_objects, store_object};
+use super::{Backup, BackupEnded, MAX_COPIED_BYTES};
+use crate::manifests::ManifestPair;
+
+const CONCURRENT_COPY_COUNT: usize = 16;
+
+type ObjectSet = BTreeSet<(SegmentKind, SegmentId)>;
+
+/// The owner has not published that it journals its deletes (Z1).
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "its owner has not connected to the backup; `tierkv status` and that node's log name the cause"
+)]
+pub(super) struct NotAnnounced;
+
+/// What this process knows of one namespace of the backup.
+#[derive(Default)]
+pub(super) struct NamespaceState {
+    /// The objects whose bytes are proven.
+    pub stored: ObjectSet,
+    /// Other objects that exist. No later manifest of the source names them, unless the current one does.
+    unproven: ObjectSet,
+    /// The backup's manifest whose objects `stored` includes.
+    sequence: Option<u64>,
+    /// The last version of the source's tree, with its loaded run indexes.
+    tree: Option<Arc<Tree>>,
+    /// An attempt failed after it had found work.
+    is_unfinished: bool,
+    pub stream: Option<StreamId>,
+}
+
+async fn list_named_objects(tree: &Tree, manifest: &Manifest) -> Result<ObjectSet> {
+    let tables = tree.list_objects().await?.into_iter().map(|id| (SegmentKind::Table, id));
+    Ok(tables.chain(manifest.logs.iter().map(|log| (SegmentKind::Log, log.segment.id))).collect())
+}
+
+/// Returns the part of `source` that describes its data. Its owner, witnesses and streams stay behind.
+fn create_copy(source: &Manifest) -> Manifest {
+    Manifest {
+        cluster_id: source.cluster_id,
+        namespace: source.namespace,
+        epoch: source.epoch,
+        is_released: true,
+        last_batch: source.last_batch,
+        clock_ms: source.clock_ms,
+        request_floor_ms: source.request_floor_ms,
+        erased_before_ms: source.erased_before_ms,
+        erasure_progress: source.erasure_progress,
+        ledger: source.ledger.clone(),
+        tree: TreeManifest { ingest: None, ..source.tree.clone() },
+        feature_bits: source.feature_bits,
+        lost_erasures: source.lost_erasures.clone(),
+        copy: Some(CopyInfo { source_sequence: source.get_commit_sequence(), is_sealed: false }),
+        ..Manifest::default()
+    }
+}
+
+fn get_unconfirmed_ms(manifest: &Manifest) -> Option<u64> {
+    let cleaned_before_ms = manifest.erasure_progress?.cleaned_before_ms;
+    (cleaned_before_ms > manifest.erased_before_ms).then_some(cleaned_before_ms)
+}
+
+impl Backup {
+    async fn list_stored_objects(&self, namespace: NamespaceId) -> Result<ObjectSet> {
+        let list = |prefix: String| async move {
+            let kind =
+                if prefix.ends_with("/log/") { SegmentKind::Log } else { SegmentKind::Table };
+            let parse_name = |name: &str| match SegmentId::parse_object_key(name) {
+                Some(id) => ListedName::Selected((kind, id)),
+                None => ListedName::Malformed,
+            };
+            self.copy.store.list_confirmed(&prefix, Priority::Compaction, parse_name).await
+        };
+        let lists = Vec::from_iter(list_segment_prefixes(namespace).map(list));
+        Ok(try_join_all(lists).await?.into_iter().flatten().collect())
+    }
+
+    /// Returns the backup's manifests, and then the source's. That order keeps copies from going back.
+    async fn read_manifests(
+        &self,
+        namespace: NamespaceId,
+        reader: &LogReader,
+    ) -> Result<(ManifestPair, Manifest)> {
+        let pair = self.copy.read_manifest_pair(namespace).await?;
+        let source = reader.read_published_manifest(namespace).await?;
+        let Some(head) = pair.get_newest() else {
+            ensure!(self.is_source_stopped || source.backup_id == self.id, NotAnnounced);
+            return Ok((pair, source));
+        };
+        if head.copy.is_none_or(|copy| copy.is_sealed) && !is_bug_planted("backup_ignores_seal") {
+            bail!(BackupEnded::for_promotion());
+        }
+        let [own, other] = [&**head, &source].map(|each| each.find_branch_id(head.last_batch));
+        ensure!(
+            source.last_batch >= head.last_batch && (own == other || own == 0 || other == 0),
+            "the backup has writes that the cluster has lost, as after a rollback; promote the \
+             backup, or destroy and forget it"
+        );
+        Ok((pair, source))
+    }
+
+    pub(super) async fn copy_namespace(
+        self: &Arc<Self>,
+        namespace: NamespaceId,
+        state: &mut NamespaceState,
+        reader: &LogReader,
+    ) -> Result<NamespaceProgress> {
+        let (mut pair, mut source) = self.read_manifests(namespace, reader).await?;
+        // A killed process leaves objects that only a listing finds.
+        let is_first_resume = state.sequence.is_none() && pair.get_newest().is_some();
+        let mut listed = None;
+        if is_first_resume || get_unconfirmed_ms(&source).is_some() {
+            listed = Some(self.list_stored_objects(namespace).await?);
+            (pair, source) = self.read_manifests(namespace, reader).await?;
+        }
+        state.stream = source.attachments.last().map(|attachment| attachment.stream);
+        let mut copy = create_copy(&source);
+        let mut progress = NamespaceProgress { last_batch: copy.last_batch, cleaned_before_ms: 0 };
+        let is_current = |stored: &&&Arc<Manifest>| {
+            (stored.copy, stored.epoch, stored.last_batch)
+                == (copy.copy, copy.epoch, copy.last_batch)
+        };
+        if listed.is_none()
+            && !state.is_unfinished
+            && pair.list_intact().iter().filter(is_current).count() == 2
+        {
+            return Ok(progress);
+        }
+
+        state.is_unfinished = true;
+        if let Some(head) = pair.get_newest().filter(|head| Some(head.sequence) != state.sequence) {
+            let tree = Tree::open(self.copy.create_tree_context(), namespace, head.tree.clone());
+            tree.mark_as_unpinned();
+            // Without a readable run index, its segments are copied again.
+            state.stored.extend(list_named_objects(&tree, head).await.unwrap_or_default());
+        }
+        if let Some(listed) = &listed {
+            state.stored.retain(|object| listed.contains(object));
+            state.unproven.extend(listed - &state.stored);
+        }
+        state.sequence = pair.get_newest().map(|head| head.sequence);
+        let tree = self.open_source_tree(&copy, state)?;
+        // The logs come first, because the source deletes them soonest.
+        let records = reader.read_unflushed_records(self.source_context.clone(), &source).await?;
+        if !records.is_empty() {
+            let log = self.copy.upload_log(&copy, &records).await?;
+            self.copied_bytes.fetch_add(log.segment.length, Relaxed);
+            state.unproven.insert((SegmentKind::Log, log.segment.id));
+            copy.logs.push(log);
+        }
+        drop(records);
+        let named = list_named_objects(&tree, &copy).await?;
+        self.copy_tables(&tree, &mut copy, state).await?;
+
+        copy.sequence = state.sequence.unwrap_or(0);
+        self.copy.write_pair(namespace, copy.clone(), 2, &pair).await?;
+        state.sequence = Some(copy.sequence + 2);
+        state.stored.extend(copy.logs.iter().map(|log| (SegmentKind::Log, log.segment.id)));
+        let garbage = &(&state.stored | &state.unproven) - &named;
+        let keys = garbage.iter().map(|(kind, id)| id.get_object_key(namespace, *kind));
+        if !is_bug_planted("backup_keeps_replaced_objects") {
+            delete_objects(&self.copy.store, Vec::from_iter(keys)).await?;
+        }
+        state.stored.retain(|object| named.contains(object));
+        state.unproven.retain(|object| named.contains(object) && !state.stored.contains(object));
+        state.is_unfinished = false;
+        if listed.is_some() && !self.copy.store.is_bucket_versioned() {
+            progress.cleaned_before_ms = get_unconfirmed_ms(&source).unwrap_or(0);
+        }
+        Ok(progress)
+    }
+
+    fn open_source_tree(&self, copy: &Manifest, state: &mut NamespaceState) -> Result<Arc<Tree>> {
+        let tree = match &state.tree {
+            Some(earlier) => earlier.open_version(copy.tree.clone()),
+            None => Tree::open(
+                self.source_context.clone(),
+                copy.namespace as NamespaceId,
+                copy.tree.clone(),
+            ),
+        };
+        tree.mark_as_unpinned();
+        ensure!(
+            tree.get_damage().is_empty() && !copy.tree.has_provisional_run(),
+            "it has damaged ranges, so the backup keeps its last intact copy; see `tierkv repair`"
+        );
+        Ok(state.tree.insert(tree).clone())
+    }
+
+    /// Copies the objects of `tree` that the backup lacks. `copy` loses the heat summaries that fail.
+    async fn copy_tables(
+        self: &Arc<Self>,
+        tree: &Tree,
+        copy: &mut Manifest,
+        state: &mut NamespaceState,
+    ) -> Result<()> {
+        let namespace = copy.namespace as NamespaceId;
+        let is_missing =
+            |object: &ObjectInfo| !state.stored.contains(&(SegmentKind::Table, object.id));
+        let mut missing = Vec::from_iter(tree.list_read_objects().filter(is_missing));
+        missing.dedup();
+        state.unproven.extend(missing.iter().map(|object| (SegmentKind::Table, object.id)));
+        let start_copy = |object: ObjectInfo| {
+            let backup = self.clone();
+            let task = async move { (object.id, backup.copy_table(namespace, object).await) };
+            self.copy.env.spawn(TaskClass::Background, task)
+        };
+        let mut copies =
+            stream::iter(missing).map(start_copy).buffer_unordered(CONCURRENT_COPY_COUNT);
+        while let Some((id, result)) = copies.next().await {
+            let heat_summaries = &mut copy.tree.heat_summaries;
+            match (result, heat_summaries.iter().position(|info| info.object.id == id)) {
+                (Ok(()), _) => _ = state.stored.insert((SegmentKind::Table, id)),
+                (Err(_), Some(index)) => _ = heat_summaries.remove(index),
+                (error, None) => return error,
+            }
+        }
+        Ok(())
+    }
+
+    async fn copy_table(&self, namespace: NamespaceId, object: ObjectInfo) -> Result<()> {
+        let _permit =
+            self.copy_permits.acquire_many(object.length.min(MAX_COPIED_BYTES) as u32).await?;
+        let key = object.id.get_object_key(namespace, SegmentKind::Table);
+        let store = self.source.store.with_object_length(object.length);
+        let verify = |download: &Object| object.is_intact(&download.bytes);
+        match store.get_verified_object(&key, Priority::Compaction, verify).await? {
+            Download::Intact(download) => {
+                store_object(&self.copy.store, &key, download.bytes).await?
+            }
+            Download::Invalid(_) => bail!("{key} is corrupt in the cluster's bucket"),
+            Download::NotFound => bail!("{key} is missing from the cluster's bucket"),
+        }
+        self.copied_bytes.fetch_add(object.length, Relaxed);
+        Ok(())
+    }
+}

@@ -1,0 +1,135 @@
+//! The store operations that a backup and its promotion share.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use bytes::Bytes;
+use tierkv_format::backup::{BackupObject, JOURNAL_PREFIX, get_journal_key};
+use tierkv_format::envelope::Envelope;
+use tierkv_format::segment::LogMetadata;
+use tierkv_format::{
+    LogEntry, Manifest, NamespaceId, Record, SegmentBuilder, SegmentId, SegmentKind, SegmentOptions,
+};
+use tierkv_runtime::yield_if_due;
+use tierkv_store::{Condition, Download, ListedName, Priority, Store, StoreError};
+
+use super::BackupEnded;
+use crate::Admin;
+
+const MAX_ATTEMPT_COUNT: u32 = 6;
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Repeats `attempt` after any error except [`BackupEnded`]. Each store request has retries of its own.
+pub(super) async fn retry_step<T, F: Future<Output = Result<T>>>(
+    mut attempt: impl FnMut() -> F,
+) -> Result<T> {
+    for index in 1..MAX_ATTEMPT_COUNT {
+        match attempt().await {
+            Err(error) if !error.is::<BackupEnded>() => {}
+            result => return result,
+        }
+        tokio::time::sleep(FIRST_RETRY_DELAY * (1 << index)).await;
+    }
+    attempt().await
+}
+
+/// Creates an immutable object, or overwrites its damaged upload. A delete instead could apply much later.
+pub(super) async fn store_object(store: &Store, key: &str, bytes: Bytes) -> Result<()> {
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        match store.create(key, bytes.clone(), Priority::Compaction).await {
+            Err(StoreError::Damaged { .. }) => {}
+            result => return Ok(result?),
+        }
+        match store.get_etag(key, Priority::Compaction).await {
+            Err(StoreError::NotFound { .. }) => {}
+            etag => drop(store.put_once(key, bytes.clone(), Condition::IfMatch(etag?)).await),
+        }
+    }
+    bail!("{MAX_ATTEMPT_COUNT} uploads of {key} were damaged")
+}
+
+/// Returns `None` if the object is absent, or is a damaged upload.
+pub(super) async fn read_object<T: BackupObject>(store: &Store, key: &str) -> Result<Option<T>> {
+    match store.get_uploaded_log(key, Priority::Compaction, Envelope::is_intact).await? {
+        Download::Intact(object) if Envelope::is_intact(&object.bytes) => {
+            Ok(Some(T::from_bytes(&object.bytes)?))
+        }
+        Download::Intact(_) | Download::NotFound => Ok(None),
+        Download::Invalid(_) => bail!("{key} is corrupt"),
+    }
+}
+
+/// Uploads `value` until `key` holds one that `is_final` accepts. [`store_object`] cannot replace an
+/// enveloped object, because all intact ones have the same CRC-64.
+pub(super) async fn replace_object<T: BackupObject>(
+    store: &Store,
+    key: &str,
+    value: &T,
+    is_final: impl Fn(&T) -> bool,
+) -> Result<()> {
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        let condition = match store.get_etag(key, Priority::Compaction).await {
+            Err(StoreError::NotFound { .. }) => Condition::IfAbsent,
+            etag => Condition::IfMatch(etag?),
+        };
+        match read_object(store, key).await {
+            Ok(Some(stored)) if is_final(&stored) => return Ok(()),
+            Err(error) if error.is::<StoreError>() => return Err(error),
+            _ => drop(store.put_once(key, value.to_bytes(), condition).await),
+        }
+    }
+    bail!("{MAX_ATTEMPT_COUNT} uploads of {key} failed")
+}
+
+pub(super) async fn delete_objects(
+    store: &Store,
+    keys: impl IntoIterator<Item = String>,
+) -> Result<()> {
+    let mut keys = BTreeSet::from_iter(keys);
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        for key in store.delete(&Vec::from_iter(keys.iter().cloned())).await? {
+            keys.remove(&key);
+        }
+        if keys.is_empty() {
+            return Ok(());
+        }
+    }
+    bail!("the store did not delete {} objects", keys.len())
+}
+
+/// Owners upload meanwhile, so listings need not agree.
+pub(super) async fn list_journal(store: &Store) -> Result<BTreeSet<String>> {
+    let parse_name = |name: &str| {
+        let key = u64::from_str_radix(name, 16).map(get_journal_key);
+        key.map_or(ListedName::Malformed, ListedName::Selected)
+    };
+    Ok(store.list_union(JOURNAL_PREFIX, Priority::Compaction, parse_name).await?)
+}
+
+pub(super) async fn delete_journal(store: &Store) -> Result<()> {
+    delete_objects(store, list_journal(store).await?).await
+}
+
+impl Admin {
+    /// Uploads `records`, which are in record order, as a log of the last batch of `manifest`.
+    pub(super) async fn upload_log(
+        &self,
+        manifest: &Manifest,
+        records: &[Record],
+    ) -> Result<LogEntry> {
+        let batch = manifest.last_batch;
+        let id = SegmentId::for_log(manifest.epoch, batch, self.env.next_u64());
+        let mut builder = SegmentBuilder::new(id, SegmentOptions::LOG);
+        for record in records {
+            builder.add(record.view());
+            yield_if_due(record.get_length()).await;
+        }
+        // No takeover may adopt it.
+        let metadata = LogMetadata { required_batch: u64::MAX, ..LogMetadata::default() };
+        let (bytes, segment) = builder.finish_log(&metadata);
+        let key = id.get_object_key(manifest.namespace as NamespaceId, SegmentKind::Log);
+        store_object(&self.store, &key, bytes).await?;
+        Ok(LogEntry { batch, segment, ..LogEntry::default() })
+    }
+}

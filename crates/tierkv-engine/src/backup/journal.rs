@@ -1,0 +1,294 @@
+//! The deletes that wait for their upload to the backup's journal (Z4). It performs no I/O.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use tierkv_format::backup::{JournalRecord, JournalSection};
+use tierkv_format::{DroppedPrefix, NamespaceId, OwnedKey, Record};
+use tierkv_runtime::instrument::{is_bug_planted, record_probe};
+use tierkv_runtime::yield_if_due;
+use tokio::sync::watch;
+
+use crate::error::WriteError;
+use crate::write::{Progress, WriteContext};
+
+/// Beyond this, the records of published batches are dropped, and their deletes are not acknowledged.
+const MAX_PUBLISHED_BYTES: usize = 64 << 20;
+/// A record's entry in the map, and its key's allocation.
+const RECORD_OVERHEAD_BYTES: usize = 160;
+
+/// One deleting transaction, FLUSHALL or drop.
+#[derive(Default)]
+pub(crate) struct JournalEntry {
+    pub batch: u64,
+    pub is_clearing: bool,
+    pub records: Vec<Record>,
+    pub dropped_prefixes: Option<Vec<DroppedPrefix>>,
+}
+
+/// The entries of consecutive batches. It keeps only the last record of each key.
+#[derive(Default)]
+pub(super) struct Changes {
+    last_batch: u64,
+    clock_ms: u64,
+    clearing_batch: Option<u64>,
+    records: BTreeMap<OwnedKey, (u64, Record)>,
+    dropped_prefixes: Option<Vec<DroppedPrefix>>,
+    byte_count: usize,
+}
+
+fn get_memory_bytes(record: &Record) -> usize {
+    record.get_length() + RECORD_OVERHEAD_BYTES
+}
+
+impl Changes {
+    fn add_record(&mut self, key: OwnedKey, batch: u64, record: Record) {
+        self.byte_count += get_memory_bytes(&record);
+        let replaced = self.records.insert(key, (batch, record));
+        self.byte_count -= replaced.map_or(0, |(_, record)| get_memory_bytes(&record));
+    }
+
+    fn append(&mut self, later: Self) {
+        (self.last_batch, self.clock_ms) = (later.last_batch, later.clock_ms);
+        self.clearing_batch = later.clearing_batch.or(self.clearing_batch);
+        self.dropped_prefixes = later.dropped_prefixes.or(self.dropped_prefixes.take());
+        for (key, (batch, record)) in later.records {
+            self.add_record(key, batch, record);
+        }
+    }
+
+    pub fn get_last_batch(&self) -> u64 {
+        self.last_batch
+    }
+
+    pub async fn into_section(self, (namespace, epoch): QueueId) -> JournalSection {
+        let Self { clock_ms, clearing_batch, .. } = self;
+        let mut records = Vec::with_capacity(self.records.len());
+        for (batch, record) in self.records.into_values() {
+            let mut bytes = Vec::new();
+            record.view().append_encoded_in_steps(&mut bytes, yield_if_due).await;
+            yield_if_due(bytes.len()).await;
+            records.push(JournalRecord { batch, bytes: bytes.into() });
+        }
+        let (namespace, dropped_prefixes) =
+            (namespace.into(), self.dropped_prefixes.unwrap_or_default());
+        JournalSection { namespace, epoch, clock_ms, clearing_batch, records, dropped_prefixes }
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct Outcome {
+    stored_batch: u64,
+    /// No earlier waiter may succeed, because its entry may have been dropped.
+    failed_batch: u64,
+}
+
+/// The wait of a reply for the journal. The default has failed.
+#[derive(Default)]
+pub(crate) enum JournalWait {
+    #[default]
+    Failed,
+    Stored,
+    Pending(Box<PendingWait>),
+}
+
+pub(crate) struct PendingWait {
+    batch: u64,
+    receiver: watch::Receiver<Outcome>,
+}
+
+impl JournalWait {
+    pub fn get_result(&self) -> Option<Result<(), WriteError>> {
+        let is_stored = match self {
+            Self::Failed => false,
+            Self::Stored => true,
+            Self::Pending(wait) => {
+                let is_closed = wait.receiver.has_changed().is_err();
+                let Outcome { stored_batch, failed_batch } = *wait.receiver.borrow();
+                if wait.batch > stored_batch.max(failed_batch) && !is_closed {
+                    return None;
+                }
+                failed_batch < wait.batch && wait.batch <= stored_batch
+            }
+        };
+        Some(if is_stored { Ok(()) } else { Err(WriteError::NotJournaled) })
+    }
+
+    /// The future is safe to cancel.
+    pub async fn wait_for_result(&mut self) {
+        if let Self::Pending(wait) = self {
+            let batch = wait.batch;
+            let has_ended =
+                |outcome: &Outcome| batch <= outcome.stored_batch.max(outcome.failed_batch);
+            let _ = wait.receiver.wait_for(has_ended).await;
+        }
+    }
+}
+
+/// A namespace and its epoch.
+pub(super) type QueueId = (NamespaceId, u64);
+
+struct Queue {
+    progress: Arc<Progress>,
+    /// One for each batch. The write queue bounds them.
+    unpublished: VecDeque<Changes>,
+    published: Option<Changes>,
+    last_batch: u64,
+    /// The journal may lack the deletes through this batch, which ran at or before `gap_ms`.
+    gap_batch: u64,
+    gap_ms: u64,
+    outcome: watch::Sender<Outcome>,
+}
+
+impl Queue {
+    fn fail_waiters(&self) {
+        self.outcome.send_modify(|outcome| outcome.failed_batch = self.last_batch);
+    }
+
+    fn is_fenced(&self) -> bool {
+        self.progress.get_batch_result(u64::MAX).is_some()
+    }
+
+    /// Moves the batches that are published by now. `total_bytes` counts those of all queues.
+    fn advance(&mut self, total_bytes: &mut usize) {
+        while let Some(result) = (self.unpublished.front())
+            .and_then(|changes| self.progress.get_batch_result(changes.last_batch))
+            && let Some(changes) = self.unpublished.pop_front()
+        {
+            if result.is_ok() && *total_bytes < MAX_PUBLISHED_BYTES {
+                let published = self.published.get_or_insert_default();
+                *total_bytes -= published.byte_count;
+                published.append(changes);
+                *total_bytes += published.byte_count;
+            } else if result.is_ok() {
+                record_probe("engine.journal_overflow");
+                (self.gap_batch, self.gap_ms) = (changes.last_batch, changes.clock_ms);
+                self.fail_waiters();
+            }
+        }
+    }
+
+    fn wait_for_last_batch(&self) -> JournalWait {
+        let (batch, receiver) = (self.last_batch, self.outcome.subscribe());
+        JournalWait::Pending(Box::new(PendingWait { batch, receiver }))
+    }
+}
+
+#[derive(Default)]
+pub(super) struct JournalQueues {
+    queues: BTreeMap<QueueId, Queue>,
+    published_bytes: usize,
+    /// The last upload failed, so no reply waits for the next.
+    is_failing: bool,
+}
+
+impl JournalQueues {
+    pub fn get_published_bytes(&self) -> usize {
+        self.published_bytes
+    }
+
+    pub fn is_failing(&self) -> bool {
+        self.is_failing
+    }
+
+    /// `last_batch` is that of the write queue, whose lock the caller holds.
+    pub fn open_queue(&mut self, context: &WriteContext, last_batch: u64) -> QueueId {
+        let id = (context.published.get_manifest().namespace as NamespaceId, context.epoch);
+        self.queues.entry(id).or_insert_with(|| Queue {
+            progress: context.progress.clone(),
+            unpublished: VecDeque::new(),
+            published: None,
+            last_batch: 0,
+            gap_batch: last_batch,
+            gap_ms: context.clock.get_observed_time_ms(),
+            outcome: watch::Sender::default(),
+        });
+        id
+    }
+
+    pub fn add_entry(&mut self, id: QueueId, entry: JournalEntry, clock_ms: u64) -> JournalWait {
+        let Some(queue) = self.queues.get_mut(&id) else { return JournalWait::Failed };
+        queue.advance(&mut self.published_bytes);
+        if queue.unpublished.back().is_none_or(|changes| changes.last_batch < entry.batch) {
+            queue.unpublished.push_back(Changes { last_batch: entry.batch, ..Changes::default() });
+        }
+        let changes = queue.unpublished.back_mut().expect("the batch was added");
+        changes.clock_ms = clock_ms;
+        changes.dropped_prefixes = entry.dropped_prefixes.or(changes.dropped_prefixes.take());
+        changes.clearing_batch =
+            changes.clearing_batch.or(entry.is_clearing.then_some(entry.batch));
+        for record in entry.records {
+            changes.add_record(record.get_key().to_owned_key(), entry.batch, record);
+        }
+        queue.last_batch = entry.batch;
+        match self.is_failing {
+            _ if is_bug_planted("delete_ignores_journal") => JournalWait::Stored,
+            true => JournalWait::Failed,
+            false => queue.wait_for_last_batch(),
+        }
+    }
+
+    /// Waits for every entry that the queue has not dropped.
+    pub fn wait_for_entries(&self, id: QueueId) -> JournalWait {
+        let Some(queue) = self.queues.get(&id) else { return JournalWait::Failed };
+        let stored_batch = queue.outcome.borrow().stored_batch;
+        match self.is_failing {
+            true => JournalWait::Failed,
+            false if stored_batch >= queue.last_batch => JournalWait::Stored,
+            false if queue.gap_batch >= queue.last_batch && queue.published.is_none() => {
+                JournalWait::Stored
+            }
+            false => queue.wait_for_last_batch(),
+        }
+    }
+
+    /// Returns whether a delete at `time_ms` may be missing from both the journal and a copy through `copied_batch`.
+    pub fn may_lack_delete(&self, id: QueueId, time_ms: u64, copied_batch: u64) -> bool {
+        (self.queues.get(&id))
+            .is_none_or(|queue| time_ms <= queue.gap_ms && copied_batch < queue.gap_batch)
+    }
+
+    /// Returns the first unpublished batch of each queue.
+    pub fn list_awaited_batches(&self) -> Vec<(Arc<Progress>, u64)> {
+        let find_batch =
+            |queue: &Queue| Some((queue.progress.clone(), queue.unpublished.front()?.last_batch));
+        self.queues.values().filter_map(find_batch).collect()
+    }
+
+    /// Returns the content of the next upload. The previous one must have ended.
+    pub fn take_published(&mut self) -> Vec<(QueueId, Changes)> {
+        let mut taken = Vec::new();
+        self.queues.retain(|id, queue| {
+            let is_fenced = queue.is_fenced();
+            queue.advance(&mut self.published_bytes);
+            let changes = queue.published.take();
+            let is_needed = !is_fenced || changes.is_some();
+            taken.extend(changes.map(|changes| (*id, changes)));
+            is_needed
+        });
+        self.published_bytes = 0;
+        taken
+    }
+
+    pub fn record_upload(&mut self, batches: &[(QueueId, u64)]) {
+        self.is_failing = false;
+        for (id, batch) in batches {
+            if let Some(queue) = self.queues.get(id) {
+                queue.outcome.send_modify(|outcome| outcome.stored_batch = *batch);
+            }
+        }
+    }
+
+    /// A former owner keeps no rows for a later upload, because no purge would reach them.
+    pub fn record_failure(&mut self) {
+        self.is_failing = true;
+        self.queues.retain(|_, queue| {
+            queue.advance(&mut self.published_bytes);
+            queue.fail_waiters();
+            let is_fenced = queue.is_fenced();
+            let dropped = queue.published.take_if(|_| is_fenced);
+            self.published_bytes -= dropped.map_or(0, |changes| changes.byte_count);
+            !is_fenced
+        });
+    }
+}

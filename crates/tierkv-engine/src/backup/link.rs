@@ -1,0 +1,270 @@
+//! A node's requests to the backup's bucket.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tierkv_format::NamespaceId;
+use tierkv_format::backup::{
+    BackupFence, BackupLocation, BackupObject, BackupProgress, FENCE_KEY, Journal,
+    NamespaceProgress, PROGRESS_KEY, get_journal_key,
+};
+use tierkv_runtime::Env;
+use tierkv_runtime::instrument::{is_bug_planted, record_probe};
+use tierkv_store::{Backend, Download, Priority, Store, StoreConfig, StoreError};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::journal::{Changes, JournalEntry, JournalQueues, JournalWait, QueueId};
+use crate::backoff::Backoff;
+use crate::engine::Engine;
+use crate::write::WriteContext;
+
+/// Limits the requests of a node with frequent deletes.
+const MIN_UPLOAD_INTERVAL: Duration = Duration::from_millis(50);
+/// Each MB of an upload adds 250 ms.
+const UPLOAD_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+const POLL_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Opens the bucket of a backup.
+#[async_trait::async_trait]
+pub trait BackupConnector: Send + Sync + std::fmt::Debug {
+    async fn connect(&self, location: &BackupLocation) -> Result<Arc<dyn Backend>, String>;
+}
+
+#[derive(Debug, thiserror::Error)]
+enum LinkError {
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error("the backup did not answer within {UPLOAD_TIMEOUT:?}")]
+    Timeout,
+    #[error(
+        "the backup was promoted or destroyed; stop this cluster, or run `tierkv backup --forget`"
+    )]
+    Closed,
+    #[error("{0}")]
+    Connection(String),
+}
+
+pub(crate) struct BackupLink {
+    pub location: BackupLocation,
+    env: Env,
+    connector: Option<Arc<dyn BackupConnector>>,
+    queues: Mutex<JournalQueues>,
+    batch_added: Notify,
+    is_connected: watch::Sender<bool>,
+    progress: Mutex<Option<BackupProgress>>,
+}
+
+async fn read_object<T: BackupObject>(store: &Store, key: &str) -> Result<Option<T>, StoreError> {
+    let verify = |object: &tierkv_store::Object| T::from_bytes(&object.bytes).is_ok();
+    Ok(match store.get_verified_object(key, Priority::Commit, verify).await? {
+        Download::Intact(object) => T::from_bytes(&object.bytes).ok(),
+        Download::Invalid(_) | Download::NotFound => None,
+    })
+}
+
+impl BackupLink {
+    pub(super) fn new(engine: &Engine, location: BackupLocation) -> Self {
+        Self {
+            location,
+            env: engine.env.clone(),
+            connector: engine.config.backup_connector.clone(),
+            queues: Mutex::default(),
+            batch_added: Notify::new(),
+            is_connected: watch::Sender::default(),
+            progress: Mutex::default(),
+        }
+    }
+
+    /// `last_batch` is that of the write queue, whose lock the caller holds. The same holds for the next methods.
+    pub fn open_queue(&self, context: &WriteContext, last_batch: u64) {
+        self.queues.lock().open_queue(context, last_batch);
+    }
+
+    pub fn add_entry(&self, context: &WriteContext, entry: JournalEntry) -> JournalWait {
+        let mut queues = self.queues.lock();
+        let id = queues.open_queue(context, entry.batch);
+        let wait = queues.add_entry(id, entry, context.clock.get_observed_time_ms());
+        self.batch_added.notify_one();
+        wait
+    }
+
+    /// Waits for the namespace's queued entries. With `delete_ms`, the time of a repeated request,
+    /// it fails unless the backup then has that request's deletes.
+    pub fn wait_for_entries(
+        &self,
+        context: &WriteContext,
+        last_batch: u64,
+        delete_ms: Option<u64>,
+    ) -> JournalWait {
+        let mut queues = self.queues.lock();
+        let id = queues.open_queue(context, last_batch);
+        let copied_batch = self.get_progress(id.0).map_or(0, |(_, progress)| progress.last_batch);
+        if delete_ms.is_some_and(|time_ms| queues.may_lack_delete(id, time_ms, copied_batch))
+            && !is_bug_planted("repeat_ignores_journal")
+        {
+            record_probe("engine.repeat_waits_for_copy");
+            return JournalWait::Failed;
+        }
+        queues.wait_for_entries(id)
+    }
+
+    /// Returns the start of the last complete pass, and its result for `namespace`.
+    pub fn get_progress(&self, namespace: NamespaceId) -> Option<(u64, NamespaceProgress)> {
+        let progress = self.progress.lock();
+        let progress = progress.as_ref()?;
+        Some((progress.start_ms, *progress.namespaces.get(usize::from(namespace))?))
+    }
+
+    /// Returns the age of the oldest write that the backup may lack.
+    pub fn get_lag_ms(&self) -> u64 {
+        let start_ms = self.progress.lock().as_ref().map(|progress| progress.start_ms);
+        self.env.get_unix_ms().saturating_sub(start_ms.unwrap_or(self.location.creation_ms)).max(1)
+    }
+
+    pub fn is_continuous(&self) -> bool {
+        self.progress.lock().as_ref().is_some_and(|progress| progress.is_continuous)
+    }
+
+    pub fn is_failing(&self) -> bool {
+        self.queues.lock().is_failing()
+    }
+
+    pub fn get_queued_bytes(&self) -> usize {
+        self.queues.lock().get_published_bytes()
+    }
+
+    pub(super) async fn wait_until_connected(&self) {
+        let _ = self.is_connected.subscribe().wait_for(|is_connected| *is_connected).await;
+    }
+
+    pub(super) async fn run(self: Arc<Self>) {
+        let store = self.retry_until_done(UPLOAD_TIMEOUT, |_| self.connect()).await;
+        self.queues.lock().record_upload(&[]);
+        self.is_connected.send_replace(true);
+        futures::future::join(self.run_uploads(&store), self.poll_progress(&store)).await;
+    }
+
+    async fn connect(&self) -> Result<Store, LinkError> {
+        let connector = self.connector.as_ref();
+        let connector = connector.ok_or(LinkError::Connection("no connector is set".into()))?;
+        let backend = connector.connect(&self.location).await.map_err(LinkError::Connection)?;
+        let store = Store::new(self.env.clone(), backend, StoreConfig::default());
+        self.check_fence(&store).await?;
+        Ok(store)
+    }
+
+    /// Fails the waiting deletes after each failed attempt. `attempt` learns whether it is a retry.
+    async fn retry_until_done<T, F: Future<Output = Result<T, LinkError>>>(
+        &self,
+        attempt_timeout: Duration,
+        attempt: impl Fn(bool) -> F,
+    ) -> T {
+        let (mut backoff, mut failure_count) = (Backoff::new(MAX_RETRY_DELAY), 0u64);
+        loop {
+            let result = timeout(attempt_timeout, attempt(failure_count > 0)).await;
+            let error = match result.unwrap_or(Err(LinkError::Timeout)) {
+                Ok(output) => return output,
+                Err(error) => error,
+            };
+            record_probe("engine.journal_failed");
+            self.queues.lock().record_failure();
+            failure_count += 1;
+            if failure_count.is_power_of_two() {
+                let url = &self.location.url;
+                tracing::warn!(url, failure_count, %error, "deletes get INDETERMINATE until the backup answers");
+            }
+            backoff.wait(&self.env).await;
+        }
+    }
+
+    async fn check_fence(&self, store: &Store) -> Result<(), LinkError> {
+        let expected = BackupFence { backup_id: self.location.id, is_closed: false };
+        (read_object(store, FENCE_KEY).await? == Some(expected))
+            .then_some(())
+            .ok_or(LinkError::Closed)
+    }
+
+    async fn upload_journal(
+        &self,
+        store: &Store,
+        bytes: &Bytes,
+        is_retry: bool,
+    ) -> Result<(), LinkError> {
+        // A promoted or destroyed backup must get no further rows.
+        if is_retry {
+            self.check_fence(store).await?;
+        }
+        let key = loop {
+            let key = get_journal_key(self.env.next_u64());
+            match store.create(&key, bytes.clone(), Priority::Commit).await {
+                Err(StoreError::Damaged { .. }) => sleep(MIN_UPLOAD_INTERVAL).await,
+                result => break result.map(|()| key)?,
+            }
+        };
+        if is_bug_planted("journal_ignores_fence") {
+            return Ok(());
+        }
+        let result = self.check_fence(store).await;
+        if matches!(result, Err(LinkError::Closed)) {
+            store.delete(&[key]).await?;
+        }
+        result
+    }
+
+    async fn wait_for_published_changes(&self) -> Vec<(QueueId, Changes)> {
+        loop {
+            let (changes, awaited_batches) = {
+                let mut queues = self.queues.lock();
+                (queues.take_published(), queues.list_awaited_batches())
+            };
+            if !changes.is_empty() {
+                return changes;
+            }
+            let waits =
+                awaited_batches.iter().map(|(progress, batch)| progress.wait_for_batch(*batch));
+            let mut waits = FuturesUnordered::from_iter(waits);
+            tokio::select! {
+                biased;
+                Some(_) = waits.next() => {}
+                // Each delete notifies, so this limits the iterations.
+                () = async { sleep(MIN_UPLOAD_INTERVAL / 25).await; self.batch_added.notified().await } => {}
+            }
+        }
+    }
+
+    async fn run_uploads(&self, store: &Store) {
+        loop {
+            let mut journal = Journal { backup_id: self.location.id, sections: Vec::new() };
+            let mut batches = Vec::new();
+            for (id, changes) in self.wait_for_published_changes().await {
+                batches.push((id, changes.get_last_batch()));
+                journal.sections.push(changes.into_section(id).await);
+            }
+            let (bytes, next_time) = (journal.to_bytes(), Instant::now() + MIN_UPLOAD_INTERVAL);
+            drop(journal);
+            let upload_timeout = UPLOAD_TIMEOUT + Duration::from_micros(bytes.len() as u64 / 4);
+            let upload = |is_retry| self.upload_journal(store, &bytes, is_retry);
+            self.retry_until_done(upload_timeout, upload).await;
+            self.queues.lock().record_upload(&batches);
+            sleep_until(next_time).await;
+        }
+    }
+
+    async fn poll_progress(&self, store: &Store) {
+        loop {
+            // An unreadable object only makes the lag grow.
+            if let Ok(Some(progress)) = read_object::<BackupProgress>(store, PROGRESS_KEY).await
+                && progress.backup_id == self.location.id
+            {
+                *self.progress.lock() = Some(progress);
+            }
+            sleep(self.env.apply_jitter(POLL_INTERVAL)).await;
+        }
+    }
+}

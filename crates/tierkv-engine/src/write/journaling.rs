@@ -1,0 +1,70 @@
+//! Gives the backup's journal the deletes of a namespace, in the order of their batches (Z4).
+
+use tierkv_format::request::RequestRecord;
+use tierkv_runtime::instrument::is_bug_planted;
+
+use super::inputs::Input;
+use super::writer::{WriteState, Writer};
+use crate::backup::{BackupLink, JournalEntry, JournalWait};
+use crate::error::EngineError;
+use crate::namespace::Namespace;
+
+impl Writer {
+    /// Records that the journal has none of the batches so far, unless it already has a queue.
+    pub fn open_journal(&self, link: &BackupLink) {
+        let state = self.state.lock();
+        link.open_queue(&self.context, state.queue.get_last_batch());
+    }
+
+    pub fn wait_for_journal(&self, link: &BackupLink) -> JournalWait {
+        let state = self.state.lock();
+        link.wait_for_entries(&self.context, state.queue.get_last_batch(), None)
+    }
+
+    /// The caller holds the lock of the write state.
+    pub(super) fn journal_deletes(&self, entry: JournalEntry) -> Option<JournalWait> {
+        Some(self.context.engine.backup.get_link()?.add_entry(&self.context, entry))
+    }
+
+    /// Returns the wait of a repeated request, whose record is `input`, if it deleted anything.
+    pub(super) fn wait_for_repeated_deletes(
+        &self,
+        state: &WriteState,
+        input: &Input,
+    ) -> Option<JournalWait> {
+        let record = RequestRecord::parse(input.record.get_value()).ok()?;
+        let link = record.is_journaled.then(|| self.context.engine.backup.get_link())??;
+        let last_batch = state.queue.get_last_batch();
+        Some(link.wait_for_entries(&self.context, last_batch, Some(record.recorded_at_ms)))
+    }
+}
+
+impl Namespace {
+    /// Returns once the backup has the published drops, if there is one.
+    pub(crate) async fn journal_drops(&self) -> Result<(), EngineError> {
+        if !self.engine.backup.has_backup() || is_bug_planted("drop_ignores_journal") {
+            return Ok(());
+        }
+        // A drop has no batch, and the journal orders its entries by batch.
+        let slots = self.engine.get_cluster_record().get_slot_map().get_slots(self.id);
+        self.writer.queue_filler_record(*slots.start());
+        let dropped_prefixes = Some(self.get_published().tree.dropped_prefixes.clone());
+        let wait = {
+            let state = self.writer.state.lock();
+            let batch = state.queue.get_last_batch();
+            match batch > self.progress.get_visible_batch() {
+                true => self.writer.journal_deletes(JournalEntry {
+                    batch,
+                    dropped_prefixes,
+                    ..JournalEntry::default()
+                }),
+                false => Some(JournalWait::Failed),
+            }
+        };
+        let Some(mut wait) = wait else { return Ok(()) };
+        wait.wait_for_result().await;
+        wait.get_result()
+            .and_then(Result::ok)
+            .ok_or(EngineError::Timeout("journaling the drop to the backup"))
+    }
+}

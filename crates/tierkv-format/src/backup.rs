@@ -1,0 +1,147 @@
+//! The objects of a backup. See `crates/tierkv-format/formats/backup.md`.
+
+use bytes::Bytes;
+use serde::Serialize;
+
+use crate::dropped_prefix::DroppedPrefix;
+use crate::envelope::Envelope;
+use crate::error::FormatError;
+
+/// Holds a [`BackupFence`].
+pub const FENCE_KEY: &str = "backup/fence";
+/// Holds a [`BackupProgress`].
+pub const PROGRESS_KEY: &str = "backup/progress";
+/// 16 random hexadecimal digits follow it in the key of each [`Journal`].
+pub const JOURNAL_PREFIX: &str = "backup/journal/";
+
+/// A backup or its source.
+#[derive(Clone, PartialEq, Eq, prost::Message)]
+pub struct BackupLocation {
+    /// Random, and not 0. A backup and its source name each other by the same ID.
+    #[prost(fixed64, tag = "1")]
+    pub id: u64,
+    #[prost(string, tag = "2")]
+    pub url: String,
+    /// `None` means that of the reader's own store. The same holds for `region`.
+    #[prost(string, optional, tag = "3")]
+    pub endpoint: Option<String>,
+    #[prost(string, optional, tag = "4")]
+    pub region: Option<String>,
+    #[prost(uint64, tag = "5")]
+    pub creation_ms: u64,
+}
+
+/// Marks a manifest of a backup that is not promoted.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, prost::Message)]
+pub struct CopyInfo {
+    /// The commit sequence of the copied manifest.
+    #[prost(uint64, tag = "1")]
+    pub source_sequence: u64,
+    /// A promotion has begun, so no further copy may replace this one (Z6).
+    #[prost(bool, tag = "2")]
+    pub is_sealed: bool,
+}
+
+/// The source acknowledges deletes only while this is open (Z5).
+#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
+pub struct BackupFence {
+    #[prost(fixed64, tag = "1")]
+    pub backup_id: u64,
+    #[prost(bool, tag = "2")]
+    pub is_closed: bool,
+}
+
+/// The result of the last complete pass of `tierkv backup`.
+#[derive(Clone, PartialEq, Eq, prost::Message)]
+pub struct BackupProgress {
+    #[prost(fixed64, tag = "1")]
+    pub backup_id: u64,
+    /// The backup has every write that was acknowledged before this time.
+    #[prost(uint64, tag = "2")]
+    pub start_ms: u64,
+    /// The pass was one of `--follow`.
+    #[prost(bool, tag = "3")]
+    pub is_continuous: bool,
+    /// By namespace.
+    #[prost(message, repeated, tag = "4")]
+    pub namespaces: Vec<NamespaceProgress>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
+pub struct NamespaceProgress {
+    #[prost(uint64, tag = "1")]
+    pub last_batch: u64,
+    /// The pass left no object with data that died before this time. It is 0 unless the pass listed them.
+    #[prost(uint64, tag = "2")]
+    pub cleaned_before_ms: u64,
+}
+
+/// What the deleting transactions of one node's published batches left behind (Z4).
+#[derive(Clone, PartialEq, Eq, prost::Message)]
+#[prost(skip_debug)]
+pub struct Journal {
+    #[prost(fixed64, tag = "1")]
+    pub backup_id: u64,
+    #[prost(message, repeated, tag = "2")]
+    pub sections: Vec<JournalSection>,
+}
+
+/// The part of a [`Journal`] for one epoch of one namespace.
+#[derive(Clone, PartialEq, Eq, prost::Message)]
+#[prost(skip_debug)]
+pub struct JournalSection {
+    #[prost(uint32, tag = "1")]
+    pub namespace: u32,
+    #[prost(uint64, tag = "2")]
+    pub epoch: u64,
+    /// The namespace clock at the last transaction.
+    #[prost(uint64, tag = "3")]
+    pub clock_ms: u64,
+    /// The last batch that starts with a FLUSHALL.
+    #[prost(uint64, optional, tag = "4")]
+    pub clearing_batch: Option<u64>,
+    #[prost(message, repeated, tag = "5")]
+    pub records: Vec<JournalRecord>,
+    /// After a drop, all that the manifest lists.
+    #[prost(message, repeated, tag = "6")]
+    pub dropped_prefixes: Vec<DroppedPrefix>,
+}
+
+#[derive(Clone, PartialEq, Eq, prost::Message)]
+#[prost(skip_debug)]
+pub struct JournalRecord {
+    #[prost(uint64, tag = "1")]
+    pub batch: u64,
+    /// A whole record, never an edit.
+    #[prost(bytes = "bytes", tag = "2")]
+    pub bytes: Bytes,
+}
+
+/// A message that is stored as one object.
+pub trait BackupObject: prost::Message + Default {
+    const ENVELOPE: Envelope;
+
+    fn to_bytes(&self) -> Bytes {
+        Self::ENVELOPE.encode(self)
+    }
+
+    fn from_bytes(bytes: &Bytes) -> Result<Self, FormatError> {
+        Self::ENVELOPE.decode(bytes)
+    }
+}
+
+impl BackupObject for BackupFence {
+    const ENVELOPE: Envelope = Envelope { name: "backup fence", magic: *b"TKVB", version: 1 };
+}
+
+impl BackupObject for BackupProgress {
+    const ENVELOPE: Envelope = Envelope { name: "backup progress", magic: *b"TKVP", version: 1 };
+}
+
+impl BackupObject for Journal {
+    const ENVELOPE: Envelope = Envelope { name: "backup journal", magic: *b"TKVJ", version: 1 };
+}
+
+pub fn get_journal_key(random: u64) -> String {
+    format!("{JOURNAL_PREFIX}{random:016x}")
+}

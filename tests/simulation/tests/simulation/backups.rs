@@ -1,0 +1,358 @@
+//! Backup and promotion under random faults, and beside ingests, restores, FLUSHALL, erasure and damage.
+
+use std::sync::Arc;
+
+use futures::future::join;
+use send_wrapper::SendWrapper;
+use tierkv_admin::RestoreOptions;
+use tierkv_format::backup::{JOURNAL_PREFIX, PROGRESS_KEY};
+use tierkv_simulation::backups::{
+    PromotedNode, open_backup, promote_backup, run_drill, run_one_pass, start_backup,
+};
+use tierkv_simulation::client::Client;
+use tierkv_simulation::erasure::{MarkerClient, Removal};
+use tierkv_simulation::nemesis::FaultKind;
+use tierkv_simulation::parameters::{ClockMode, Parameters};
+use tierkv_simulation::resp::Reply;
+use tierkv_simulation::run_scenario;
+use tierkv_simulation::world::World;
+use tierkv_store::{Fault, FaultRule, Method};
+use tokio::time::{sleep, timeout};
+
+use crate::snapshots::{run_commands, start_cluster, write_filler};
+use crate::stage::{
+    SECOND, check_rule, check_scenario, create_churn_parameters, create_parameters, create_rule,
+    expect_success,
+};
+
+/// `BACKUP_SEEDS` selects more.
+const SEED_COUNT: u64 = 30;
+
+fn draw_parameters(seed: u64) -> Parameters {
+    let mut parameters = Parameters::draw(seed);
+    parameters.node.server.allow_flush = false;
+    parameters.fault_duration = parameters.fault_duration.clamp(5 * SECOND, 15 * SECOND);
+    // Damaged segments and wrong clocks make passes fail until an operator acts.
+    parameters.fault_kinds.retain(|kind| FaultKind::COMMON.contains(kind));
+    let parameters =
+        Parameters { clock_mode: ClockMode::Exact, has_expiry_clients: false, ..parameters };
+    if seed.is_multiple_of(4) { parameters.with_replicas() } else { parameters }
+}
+
+#[test]
+fn promotion_under_random_faults_keeps_deletes_and_copied_writes() {
+    let seed_count = std::env::var("BACKUP_SEEDS").map_or(SEED_COUNT, |text| text.parse().unwrap());
+    let mut delete_count = 0;
+    for seed in 0..seed_count {
+        let report = run_scenario(seed, draw_parameters(seed), None, run_drill);
+        expect_success(seed, &report);
+        delete_count += report.probe_counts.get("simulation.journaled_delete").unwrap_or(&0);
+    }
+    assert!(delete_count > 10 * seed_count, "{delete_count} deletes were acknowledged");
+}
+
+#[test]
+fn drill_detects_each_missing_use_of_the_journal() {
+    for bug in ["delete_ignores_journal", "journal_ignores_fence", "promotion_ignores_journal"] {
+        let fails = |seed| {
+            run_scenario(seed, draw_parameters(seed), Some(bug), run_drill).failure.is_some()
+        };
+        assert!((0..SEED_COUNT).any(fails), "no seed detects {bug}");
+    }
+}
+
+/// Promotes the backup, and checks each command's reply.
+async fn check_promotion(world: &Arc<World>, expected: &[(&str, Reply)]) -> PromotedNode {
+    promote_backup(world).await.unwrap();
+    let mut node = PromotedNode::start(world);
+    for (command, reply) in expected {
+        assert_eq!(node.run_command(command).await, *reply, "{command}");
+    }
+    node
+}
+
+fn create_text(text: &str) -> Reply {
+    Reply::Text(text.into())
+}
+
+async fn is_indeterminate(client: &mut Client, command: &str) -> bool {
+    let reply = client.send_command(0, command).await;
+    matches!(reply, Some(Reply::Error(error)) if error.starts_with("INDETERMINATE"))
+}
+
+#[test]
+fn first_copy_waits_for_deletes_that_were_queued_before_the_backup() {
+    let mut parameters = create_parameters(1);
+    parameters.node.engine.min_stream_namespace_count = 1;
+    parameters.node.server.write_timeout = (60 * SECOND).into();
+    check_rule("backup_starts_before_queued_deletes", parameters, |world| async move {
+        let (mut client, _) = start_cluster(&world).await;
+        write_filler(&mut client).await;
+        run_commands(&mut client, "SET deleted 1").await;
+        let (stream, _) = world.monitor.list_used_streams()[0];
+        world.backend.set_faults([create_rule(
+            Fault::Unavailable,
+            Method::Put,
+            &stream.to_string(),
+        )]);
+        client.timeout = 60 * SECOND;
+        let back_up = async {
+            let result = timeout(20 * SECOND, run_one_pass(&world)).await;
+            world.backend.clear_faults();
+            if result.is_err() {
+                run_one_pass(&world).await.unwrap();
+            }
+        };
+        join(run_commands(&mut client, "DEL deleted"), back_up).await;
+        check_promotion(&world, &[("GET deleted", Reply::Null)]).await;
+    });
+}
+
+#[test]
+fn repeat_of_a_delete_that_a_former_owner_did_not_journal_waits_for_a_pass() {
+    check_rule("repeat_ignores_journal", create_parameters(1), |world| async move {
+        let (mut client, _) = start_cluster(&world).await;
+        run_commands(&mut client, "SET deleted 1").await;
+        run_one_pass(&world).await.unwrap();
+        run_commands(&mut client, "ONCE counter first INCR counter").await;
+        world.backup_backend.set_faults([Fault::Unavailable.into()]);
+        assert!(is_indeterminate(&mut client, "ONCE deleted id DEL deleted").await);
+        world.kill_node(0);
+        world.backup_backend.clear_faults();
+        start_cluster(&world).await;
+        assert!(is_indeterminate(&mut client, "ONCE deleted id DEL deleted").await);
+        assert_eq!(
+            run_commands(&mut client, "ONCE counter first INCR counter").await,
+            Reply::Integer(1)
+        );
+        run_one_pass(&world).await.unwrap();
+        sleep(5 * SECOND).await;
+        assert_eq!(
+            run_commands(&mut client, "ONCE deleted id DEL deleted").await,
+            Reply::Integer(1)
+        );
+    });
+}
+
+#[test]
+fn pass_keeps_the_journal_of_later_deletes() {
+    check_rule("backup_deletes_later_journal", create_parameters(1), |world| async move {
+        let (mut client, _) = start_cluster(&world).await;
+        run_one_pass(&world).await.unwrap();
+        run_commands(&mut client, "SET deleted 1").await;
+        let slow_client = world.backup_backend.create_client();
+        slow_client.set_client_faults([create_rule(
+            Fault::Latency(2 * SECOND),
+            Method::Put,
+            "/manifest/",
+        )]);
+        let backup = start_backup(&world, slow_client).await.unwrap();
+        let delete = async {
+            sleep(2 * SECOND).await;
+            run_commands(&mut client, "DEL deleted").await;
+        };
+        join(backup.run_pass(false, drop), delete).await.0.unwrap();
+        check_promotion(&world, &[("GET deleted", Reply::Null)]).await;
+    });
+}
+
+#[test]
+fn paused_pass_replaces_nothing_after_a_promotion() {
+    check_rule("backup_ignores_seal", create_parameters(1), |world| async move {
+        let (mut client, _) = start_cluster(&world).await;
+        run_one_pass(&world).await.unwrap();
+        run_commands(&mut client, "SET lost 1").await;
+        let slow_client = world.backup_backend.create_client();
+        slow_client.set_client_faults([create_rule(
+            Fault::Latency(2 * SECOND),
+            Method::Get,
+            "/manifest/",
+        )]);
+        let backup = start_backup(&world, slow_client).await.unwrap();
+        let promote = async {
+            sleep(SECOND).await;
+            promote_backup(&world).await.unwrap();
+        };
+        join(backup.run_pass(false, drop), promote).await.0.unwrap_err();
+        check_promotion(&world, &[("GET lost", Reply::Null)]).await;
+    });
+}
+
+async fn erase_beside_a_backup(world: Arc<World>) {
+    let (mut client, _) = start_cluster(&world).await;
+    let mut markers = MarkerClient::new(&world);
+    let marker = markers.store_marker(Removal::Erase).await.unwrap();
+    let text = marker.text.clone();
+    write_filler(&mut client).await;
+    run_one_pass(&world).await.unwrap();
+    assert!(markers.remove_marker(marker).await);
+    sleep(2 * world.parameters.node.engine.default_settings.erasure_deadline).await;
+    assert!(!markers.poll_receipts().await, "the receipt is complete without a further pass");
+    for _ in 0..30 {
+        run_one_pass(&world).await.unwrap();
+        sleep(SECOND).await;
+    }
+    assert!(markers.poll_receipts().await);
+    for key in world.backup_backend.list_keys("") {
+        let bytes = world.backup_backend.read_object(&key).unwrap().bytes;
+        assert!(!bytes.windows(text.len()).any(|window| window == text.as_bytes()), "{key}");
+    }
+}
+
+#[test]
+fn receipt_is_complete_only_once_the_backup_is_clean() {
+    let mut parameters = create_churn_parameters(1);
+    parameters.node.engine.default_settings.erasure_deadline = 10 * SECOND;
+    for bug in ["erasure_ignores_backup", "backup_keeps_replaced_objects"] {
+        check_rule(bug, parameters.clone(), erase_beside_a_backup);
+    }
+}
+
+#[test]
+fn promotion_keeps_flushall_erase_blocks_transactions_and_request_ids() {
+    let mut parameters = create_parameters(1).with_erase_blocks(0);
+    parameters.node.server.allow_flush = true;
+    check_scenario(parameters, |world| async move {
+        let (mut client, _) = start_cluster(&world).await;
+        run_commands(&mut client, "SET a 1; ERASE copied; ONCE n id INCR n; FLUSHALL; SET b 1")
+            .await;
+        run_one_pass(&world).await.unwrap();
+        run_commands(&mut client, "HSET c f 1 g 1; HDEL c f; ERASE journaled; FLUSHALL").await;
+        run_commands(&mut client, "MULTI; DEL {t}d; SET {t}d 2; SET {t}e 2 PX 1; EXEC").await;
+        let expected = [
+            ("EXISTS a", Reply::Integer(0)),
+            ("EXISTS b", Reply::Integer(0)),
+            ("EXISTS c", Reply::Integer(0)),
+            ("GET {t}d", create_text("2")),
+            ("GET {t}e", Reply::Null),
+            ("ONCE n id INCR n", Reply::Integer(1)),
+            ("EXISTS n", Reply::Integer(0)),
+        ];
+        let mut node = check_promotion(&world, &expected).await;
+        for key in ["copied", "journaled"] {
+            assert!(
+                matches!(node.run_command(&format!("SET {key} 1")).await, Reply::Error(_)),
+                "{key}"
+            );
+        }
+    });
+}
+
+#[test]
+fn promotion_keeps_a_drop_and_the_later_rows_of_its_prefix() {
+    check_rule("drop_ignores_journal", create_parameters(1), |world| async move {
+        let (mut client, _) = start_cluster(&world).await;
+        run_commands(&mut client, "SET t:flushed 1").await;
+        sleep(300 * SECOND).await;
+        run_commands(&mut client, "SET t:logged 1; SET other 1").await;
+        run_one_pass(&world).await.unwrap();
+        run_commands(&mut client, "HSET t:journaled a 1 b 1; HDEL t:journaled a").await;
+        run_commands(
+            &mut client,
+            "TIERKV INGEST DROP 0 1 116 58; HSET t:later a 1 b 1; HDEL t:later a",
+        )
+        .await;
+        let expected = [
+            ("EXISTS t:flushed", Reply::Integer(0)),
+            ("EXISTS t:logged", Reply::Integer(0)),
+            ("EXISTS t:journaled", Reply::Integer(0)),
+            ("HLEN t:later", Reply::Integer(1)),
+            ("GET other", create_text("1")),
+        ];
+        check_promotion(&world, &expected).await;
+    });
+}
+
+#[test]
+fn backup_has_the_snapshots_and_the_ingest_of_a_restore() {
+    check_scenario(create_churn_parameters(1), |world| async move {
+        let (mut client, tool) = start_cluster(&world).await;
+        run_commands(&mut client, "SET restored 1; SET deleted 1").await;
+        let snapshot_id = tool.create_snapshot().await.unwrap();
+        run_commands(&mut client, "SET restored 2; SET inserted 2").await;
+        write_filler(&mut client).await;
+        run_one_pass(&world).await.unwrap();
+        tool.admin
+            .apply_restore(&RestoreOptions { snapshot_id, ..Default::default() }, &tool)
+            .await
+            .unwrap();
+        run_one_pass(&world).await.unwrap();
+        run_commands(&mut client, "DEL deleted").await;
+        let expected = [
+            ("GET restored", create_text("1")),
+            ("GET inserted", Reply::Null),
+            ("GET deleted", Reply::Null),
+        ];
+        check_promotion(&world, &expected).await;
+        let snapshots = open_backup(&world).await.unwrap().list_snapshots().await.unwrap();
+        assert!(
+            snapshots
+                .iter()
+                .any(|each| each.id == snapshot_id && each.missing_namespace_count == 0)
+        );
+    });
+}
+
+#[test]
+fn outage_of_the_backup_bounds_memory_and_stops_only_deletes() {
+    const VALUE_BYTES: usize = 1 << 20;
+    let scenario = |world: Arc<World>| async move {
+        let (mut client, _) = start_cluster(&world).await;
+        run_one_pass(&world).await.unwrap();
+        world.backup_backend.set_faults([FaultRule::new(Fault::Timeout)]);
+        let engine = world.get_process(0).get_node().unwrap().engine.clone();
+        for index in 0..100 {
+            run_commands(
+                &mut client,
+                &format!("HSET key{index} a {} b 1", "x".repeat(VALUE_BYTES)),
+            )
+            .await;
+            assert!(
+                is_indeterminate(
+                    &mut client,
+                    &format!("ONCE key{index} id{index} HDEL key{index} b")
+                )
+                .await
+            );
+            sleep(12 * SECOND).await;
+        }
+        let queued_bytes = engine.get_statistics().backup_queue_bytes as usize;
+        assert!((60 * VALUE_BYTES..66 * VALUE_BYTES).contains(&queued_bytes), "{queued_bytes}");
+        world.backup_backend.clear_faults();
+        sleep(30 * SECOND).await;
+        assert!(is_indeterminate(&mut client, "ONCE key99 id99 HDEL key99 b").await);
+        assert_eq!(run_commands(&mut client, "HDEL key99 b").await, Reply::Integer(0));
+        check_promotion(&world, &[("HLEN key99", Reply::Integer(1))]).await;
+    };
+    expect_success(0, &run_scenario(0, create_parameters(1), None, scenario));
+}
+
+#[test]
+fn damage_of_either_bucket_is_an_error_and_replaces_no_intact_copy() {
+    check_scenario(create_churn_parameters(1), |world| async move {
+        let (mut client, _) = start_cluster(&world).await;
+        run_commands(&mut client, "SET key 1").await;
+        write_filler(&mut client).await;
+        run_one_pass(&world).await.unwrap();
+        world.backup_backend.remove_object(&world.backup_backend.list_keys("/table/")[0]);
+        run_one_pass(&world).await.unwrap();
+        let admin = open_backup(&world).await.unwrap();
+        assert_eq!(SendWrapper::new(admin.verify(&[])).await.unwrap().count_damaged_objects(), 0);
+
+        run_commands(&mut client, "SET key 2; DEL other").await;
+        write_filler(&mut client).await;
+        let progress = world.backup_backend.read_object(PROGRESS_KEY);
+        world.backend.set_faults([create_rule(
+            Fault::RepeatedFlipDownload,
+            Method::Get,
+            "/table/",
+        )]);
+        run_one_pass(&world).await.unwrap_err();
+        assert!(world.backup_backend.read_object(PROGRESS_KEY) == progress);
+        let journal_key = &world.backup_backend.list_keys(JOURNAL_PREFIX)[0];
+        world.backup_backend.corrupt_object(journal_key, 20);
+        assert!(format!("{:#}", promote_backup(&world).await.unwrap_err()).contains(journal_key));
+        world.backup_backend.remove_object(journal_key);
+        check_promotion(&world, &[("GET key", create_text("1"))]).await;
+    });
+}
