@@ -22,10 +22,10 @@ A prototype also showed that 29% of the reads at Zipf 0.8 need unflushed rows, w
 
 - **A replica kept a row that an ingest had replaced.** It adopts a flushed tree only once that is warm, so the row was still unflushed there, and I discarded only flushed rows.
   The simulation found it in three tests, as a stale read after a takeover and as a differing sample. It is now the planted bug `ingest_keeps_unadopted_rows`.
-- **The subscription's flush changed three tests,** which relied on a row that stays in a log. Two now run without standbys, and one writes after that flush.
+- **The subscription's flush changed three tests,** which relied on a row that stays in a log. They now write or read the row again after that flush.
 - **The new timing showed an older fault.** When flushes failed everywhere and an outage followed, the last node to notice the outage looked like the only one that stalled, and ejected itself. The stall now decays.
   And if the store lost 30 to 70% of all requests, one upload could stall for 10 s by chance: 6 of 45 seeds of `faults_that_all_nodes_share_cause_no_takeover_under_load` ejected a node.
-  A larger outlier factor left 5. With a limit of 60 s while the neighbors' requests time out too, none does. That fix is on the unmerged branch `replica-reads`.
+  A larger outlier factor left 5. With a limit of 60 s while the neighbors' requests time out too, none does.
 - Seed 1599 with `--replicas` refused writes for 60 s while several damaged tables blocked the merges of a tree with `max_run_count` 3. The log shows no part of a replica in it. It is not fixed.
 
 ## Figures

@@ -1,7 +1,5 @@
 # Linearizable reads of a replica
 
-**Not merged.** The code, the model and rules Q1-Q7 are on the branch `replica-reads`.
-
 ## Problem
 
 A fetch of 200 rows touches every node, so one dead owner stalls all of them: on six nodes, for up to 1.2 s. Failure detection alone takes 300 ms.
@@ -16,7 +14,7 @@ From a design review; its figures come from a queueing model.
 | The replica asks the owner for its batch | No help | Unchanged | Rejected |
 | Invalidate, then validate | Keys of pending batches wait: 3% to 45% of wide fetches | Wait for every replica | Rejected |
 | Leases | Helps | Wait for a failed holder | Trusts clocks |
-| **Marks on the witnesses** (Q1-Q7) | A p99 of 4 ms | Unchanged | Chosen |
+| **Marks on the witnesses** ([Q1-Q8](../docs/design/protocol.md#replicas)) | A p99 of 4 ms | Unchanged | Chosen |
 
 One promise narrows: if the replica and enough witnesses are all silent, the owner cannot commit although it reaches the store. So no term opens where one node or one of several zones holds them all.
 
@@ -27,21 +25,35 @@ One promise narrows: if the replica and enough witnesses are all silent, the own
 - **The owner's wait (Q3) outlasts the term.** The model gives a stale read after 13 steps otherwise.
 - A term has one replica, and its number is that of its manifest.
 
+- **A replica that is a witness needs both other witnesses.** With the review's quorums, the loss of two of 40 nodes stopped the writes of a namespace until an operator acted.
+  Now that takes three. The price: if the owner's zone is lost, such a namespace has lost a witness too, and its reads wait for the takeover.
+- **A successor ends the term of a dead replica beside the revocation.** After the activation, that added 600 ms to a restart of all nodes.
+- **The owner record names the replica.** Computing it from the layout would fail when it matters: the owner's failure changes the layout.
+
+## Overdue writes
+
+The review missed [R4's overdue writes](overdue-writes.md). `MULTI; GET lease; SET a new; EXEC` finds the lease, and stalls. After the lease's expiry the owner delays reads of `a`, but the replica returned the old value.
+The transaction then seemed to have seen the lease long after its TTL. Only the last option was built; the others were argued.
+
+| Option | Verdict |
+|---|---|
+| Refuse all reads 1 s after the closed time | Sound, but ends with the owner, which is when the replica is needed |
+| Send each dependency with its batch | The replica cannot know that it lacks a batch |
+| Announce it to the witnesses before the upload | A pause before that round leaves an evaluated request that must not commit, so the owner would have to fence itself |
+| A horizon for every used expiry | On a namespace with many TTLs it would stay within seconds |
+| **Refuse a row with a recent expiry, and use a horizon only for expiries that the row cannot show (Q8)** | Chosen |
+
+A request that needs a lower horizon is discarded, as in B2, and runs again after one round. The horizon goes a quarter further, and may rise after a third of its lead. So steady traffic with a TTL of 60 s waits for a round every 15 s.
+A read that waits for a commit is a queued request too, but cannot be discarded. It fails instead if its reply has data that expired over 500 ms ago, which stays within the promised second.
+
+For a namespace without commits, a swap could advance the closed time, but one a second on 480 namespaces costs $6,000 a month. A round every 2 s lets the witnesses hold the clock instead.
+
 ## Evidence
 
-`tests/model/src/replica_reads` has four configurations for CI and a larger one, and 23 weakened rules. 22 had a counterexample; the model was then changed for `FirstMarkIsVisibleBatch`, and has not run since. The simulation has 15 planted bugs of these rules.
+`tests/model/src/replica_reads` has five configurations for CI and a larger one, and 28 weakened rules, each with a counterexample.
 Only the model shows that a replica needs the marked clock: in four scenarios with skewed or stepped clocks, the simulation found no stale read without it.
-Random faults found most of them only after hundreds of seeds. Cuts of single links that are too short for a failover (`terms.rs`) find them within 20.
+Random faults found most planted bugs only after hundreds of seeds. Cuts of single links that are too short for a failover (`terms.rs`) find them within 20.
 The simulation also found an owner that could never end its term, after two machines were replaced without proof of their exit. The status now names the command that ends this wait.
 
-## State
-
-The feature `ReplicaReads` is unstable. `Cluster::open_replica_readers` and `ReplicaReader::read_keys` work, and `TIERKV STATUS` gives each namespace's `replicas` and `unprotected_reason`. Open:
-
-- The branch passes clippy, but its tests have not run since its rebase onto the warm standby.
-- No port calls them, and nothing hedges. An entry node would send a batch with `has_only_independent_reads` again from `send_batch`, with a new header flag for `Executor::execute_batch`. It does not know the replica's address yet.
-- `ReadScope::Caches` looks only in RAM. `Tree::load_cached` would add the SSD.
-- **Overdue writes (R4).** A queued transaction may have read a key that has since expired. The owner then delays reads of its other keys; a replica cannot know of it, and returns their old values. Each key stays linearizable, but not the order of that expiry and those reads. The models have one key, and the simulation's expiry clients read no replica.
-- A restored bucket, `presume_exit` and a lost head are not modelled with terms.
-- An idle namespace's closed time does not advance, so its replica refuses rows that have expired since the last swap.
-- Rounds use the shared peer socket, and their cost is not measured.
+With `--replicas`, the simulation's clients of expiring rows, collections, scripts, ingests and erasure read replicas too. A restored bucket, `presume_exit`, a lost head, moves and drops have directed scenarios, but no model with terms.
+The wait for the end of a term is a second barrier, which hid some planted bugs of revocation. Those scenarios now run with standbys, and plant their bug without.

@@ -60,7 +60,7 @@ pub use backpressure::{Backlog, BackpressureToken};
 pub use backup::BackupConnector;
 pub use clock::{MAX_CLOCK_LEAD_MS, PeerClock, TimeBounds, TimeSource};
 pub use cold_rows::CLIENT_TIMEOUT_REASON;
-pub use commit::{CommitWitnesses, Mark};
+pub use commit::{CommitWitnesses, Horizon, Mark};
 pub use config::{CommitMode, EngineConfig};
 pub use direct_read::{DirectRead, RowLoad};
 pub use engine::{Engine, RollbackGuard};

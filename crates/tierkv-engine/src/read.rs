@@ -199,10 +199,12 @@ impl Namespace {
             || queued_keys.iter().any(|key| key.list_overdue_versions().next().is_some())
             || view.list_ram_records().any(|record| record.view().has_expired_data(time.now_ms));
         let queued = last_batch.filter(|_| may_need_queue).map(|last_batch| {
+            let has_versions = queued_keys.iter().any(|key| !key.versions.is_empty());
             Box::new(QueuedWrites {
                 keys: queued_keys,
                 last_batch,
                 exposed_batch,
+                start_time_in_term: (has_versions && self.get_term().is_some()).then(Instant::now),
                 turn: sequence.add_read(keys, last_batch),
                 turn_deadline: None,
                 progress: self.progress.clone(),

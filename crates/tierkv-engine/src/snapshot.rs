@@ -1,6 +1,7 @@
 //! Applies expiry to the records of a read, and decides whether its reply is certain.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use smallvec::SmallVec;
 use tierkv_format::{Record, RecordKind};
@@ -11,6 +12,9 @@ use crate::clock::TimeBounds;
 use crate::error::{ReadError, TreeError};
 use crate::expiry::{QueuedKey, ReadTurn};
 use crate::write::Progress;
+
+/// How long after its expiry a read that has waited for a commit may return data, beside a replica.
+const MAX_EXPIRY_DELAY: Duration = Duration::from_millis(500);
 
 /// The records of some keys at one instant, without deleted or expired data.
 pub struct Snapshot {
@@ -87,6 +91,8 @@ pub(crate) struct QueuedWrites {
     pub last_batch: u64,
     /// The read must include this batch, which a replica may have shown (Q3).
     pub exposed_batch: Option<u64>,
+    /// The start of the read, if a replica may answer beside it.
+    pub start_time_in_term: Option<Instant>,
     pub turn: ReadTurn,
     pub progress: Arc<Progress>,
     pub deadline: Instant,
@@ -209,6 +215,7 @@ impl LoadedRead {
             };
             Ok(is_same_at(now_ms)? && (latest_ms == now_ms || is_same_at(latest_ms)?))
         };
+        let start_time_in_term = self.queued.as_ref().and_then(|queued| queued.start_time_in_term);
         if let Some(mut queued) = self.queued
             && ((snapshot.required_clock_ms > 0
                 && !is_same_reply(
@@ -221,6 +228,18 @@ impl LoadedRead {
             // Boxed, so that this rare path does not enlarge the future of every read.
             Box::pin(queued.apply_after_commit(&mut self.records)).await?;
             snapshot = Snapshot::new(&self.records, now_ms)?;
+        }
+        // A replica has shown the former rows during the wait, so the read takes effect only now (Q8).
+        let delay =
+            start_time_in_term.and_then(|time| time.elapsed().checked_sub(MAX_EXPIRY_DELAY));
+        if let Some(delay) = delay.filter(|_| !is_bug_planted("waiting_read_ignores_replica"))
+            && !is_same_reply(
+                &snapshot,
+                &Snapshot::new(&self.records, now_ms + delay.as_millis() as u64)?,
+            )
+        {
+            let reason = "the data expired while the read waited for a commit";
+            return Err(TreeError::Unavailable(reason.into()).into());
         }
         // Data only disappears with time, so a reply that is equal at both ends is equal in between.
         if self.time.is_disputed()

@@ -53,10 +53,10 @@ impl Feature {
         Self::OpenMigrations,
         Self::Scripts,
         Self::ReplicaFeed,
+        Self::ReplicaReads,
     ];
     /// The features that this release reads, but that only tests enable.
-    pub const UNSTABLE: &[Self] =
-        &[Self::Snapshots, Self::PrefixDrops, Self::Backup, Self::ReplicaReads];
+    pub const UNSTABLE: &[Self] = &[Self::Snapshots, Self::PrefixDrops, Self::Backup];
 }
 
 /// The empty set is format version 1, and any other set is version 2.

@@ -57,7 +57,14 @@ fn create_seeds() -> impl Iterator<Item = Vec<u8>> {
     let members = vec![create_member("node"), create_member("peer")];
     let owners = vec![OwnerRecord { namespace: 1, sequence: 9, owner: 1, replica: Some(2) }];
     let update = Update { members: members.clone(), owners, is_relayed: true };
-    let entries = vec![ConfirmEntry { namespace: 1, epoch: 2, clock_ms: 1, sequence: 1 }];
+    let entries = vec![ConfirmEntry {
+        namespace: 1,
+        epoch: 2,
+        clock_ms: 1,
+        sequence: 1,
+        term: 3,
+        ..ConfirmEntry::default()
+    }];
     let bodies = [
         Body::Confirm(Confirm { entries, ..Confirm::default() }),
         Body::Ping(()),
@@ -66,7 +73,7 @@ fn create_seeds() -> impl Iterator<Item = Vec<u8>> {
         Body::Sync(SyncRequest { digests: vec![1; 64], members }),
         Body::SyncReply(update),
         Body::Inspect(1),
-        Body::Revoke(Revoke { namespace: 1, epoch: 2 }),
+        Body::Revoke(Revoke { namespace: 1, epoch: 2, ended_term: 3 }),
         Body::Handover(1),
         Body::Purge(1),
         Body::CheckStore(()),

@@ -81,8 +81,13 @@ pub fn create_records(count: u64) -> Vec<Record> {
             2 => {
                 key.position |= 1;
                 let outcome = Some((&[1; 16], &b":1\r\n"[..]));
-                RequestRecord { id_time_ms: Some(index), recorded_at_ms: index, is_journaled: false, outcome }
-                    .to_record(key)
+                RequestRecord {
+                    id_time_ms: Some(index),
+                    recorded_at_ms: index,
+                    is_journaled: false,
+                    outcome,
+                }
+                .to_record(key)
             }
             _ => Record::new_tombstone(key),
         }

@@ -13,6 +13,7 @@ use crate::failure::Check;
 use crate::parameters::parse_node_index;
 use crate::process::Process;
 use crate::random::Random;
+use crate::replica_reads::read_from_replica;
 use crate::request::Request;
 use crate::resp::{Connection, Reply};
 use crate::watches::{WatchTracker, register_watches};
@@ -33,6 +34,8 @@ pub struct Client {
     /// How long the client waits for the replies of a pipeline before it closes the connection.
     pub timeout: Duration,
     pub port: Port,
+    /// In a run with replicas, half of the pipelines of reads go to one first.
+    pub may_read_replicas: bool,
     /// By process ID and port.
     connections: BTreeMap<(usize, Port), (Connection, WatchTracker)>,
     /// The node that is believed to own each hash tag.
@@ -46,6 +49,7 @@ impl Client {
             random: world.create_random(),
             timeout: Duration::from_secs(10),
             port: Port::Cluster,
+            may_read_replicas: false,
             connections: BTreeMap::new(),
             routes: BTreeMap::new(),
         }
@@ -95,12 +99,28 @@ impl Client {
         self.connections.retain(|(process_id, _), _| *process_id != process.id);
     }
 
+    async fn read_from_replicas(&mut self, commands: &[String]) -> Option<Vec<TimedReply>> {
+        (self.may_read_replicas
+            && self.world.parameters.has_replicas
+            && self.random.draw_flag(0.5))
+        .then_some(())?;
+        let mut replies = Vec::new();
+        for command in commands {
+            let reply = read_from_replica(&self.world, command).await?;
+            replies.push((reply, self.world.take_timestamp_us()));
+        }
+        Some(replies)
+    }
+
     /// Sends a pipeline, and returns the replies that arrived, or `None` if nothing was sent.
     pub async fn send_commands(
         &mut self,
         process: &Process,
         commands: &[String],
     ) -> Option<Vec<TimedReply>> {
+        if let Some(replies) = self.read_from_replicas(commands).await {
+            return Some(replies);
+        }
         let connection_key = (process.id, self.port);
         let (mut connection, mut watches) = match self.connections.remove(&connection_key) {
             Some(connection) => connection,

@@ -58,6 +58,7 @@ async fn run_client(
     mut model: CollectionClient<'_>,
 ) -> Vec<CollectionEvent> {
     let mut client = Client::new(world);
+    client.may_read_replicas = true;
     client.port = client.random.choose(&CLIENT_PORTS);
     client.timeout = client.random.draw_duration(300, 5000);
     while !model.is_finished() {

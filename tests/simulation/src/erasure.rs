@@ -10,6 +10,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::client::Client;
 use crate::failure::Check;
+use crate::replica_reads::read_from_replica;
 use crate::resp::Reply;
 use crate::world::World;
 
@@ -102,7 +103,11 @@ impl MarkerClient {
         let marker = Marker { text, tag, key, removal, receipt: None };
         self.run_once(&marker, format!("SET {} {}", marker.key, marker.text)).await?;
         sleep(self.client.random.draw_duration(10, 1000)).await;
-        self.client.send_command(tag, &format!("GET {}", marker.key)).await;
+        let read = format!("GET {}", marker.key);
+        self.client.send_command(tag, &read).await;
+        if self.client.world.parameters.has_replicas {
+            read_from_replica(&self.client.world, &read).await;
+        }
         Some(marker)
     }
 
@@ -117,6 +122,16 @@ impl MarkerClient {
         let Some(reply) = self.run_once(&marker, command).await else { return false };
         if let (Removal::Erase, Reply::Text(receipt)) = (marker.removal, reply) {
             marker.receipt = Some(receipt);
+        }
+        let world = &self.client.world;
+        if world.parameters.has_replicas
+            && marker.removal != Removal::Expire
+            && read_from_replica(world, &format!("GET {}", marker.key)).await
+                == Some(Reply::Text(marker.text.clone()))
+        {
+            world
+                .failures
+                .report(Check::History, format!("a replica returned the removed {}", marker.text));
         }
         self.dead_markers.push(marker);
         true

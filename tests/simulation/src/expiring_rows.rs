@@ -34,6 +34,7 @@ async fn run_client(
     pipeline_count: usize,
 ) -> Vec<RowEvent> {
     let (mut client, mut events) = (Client::new(world), Vec::new());
+    client.may_read_replicas = true;
     client.port = client.random.choose(&[Port::Cluster, Port::Cluster, Port::Proxy]);
     let origin_ms = world.env.get_unix_ms() - world.scheduler.get_elapsed_time().as_millis() as u64;
     for _ in 0..pipeline_count {

@@ -243,6 +243,7 @@ pub async fn run_expiry_clients(world: Arc<World>, stop: CancellationToken) {
     };
     let run_reader = async {
         let mut client = Client::new(&world);
+        client.may_read_replicas = true;
         loop {
             let age = u64::from(client.random.draw_flag(0.2));
             rows.read_row(

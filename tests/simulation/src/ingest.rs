@@ -180,7 +180,7 @@ impl KeyClient {
         let (world, was_visible) = (&self.client.world, self.round.is_visible.load(Relaxed));
         if world.parameters.has_replicas
             && let Some(reply) =
-                crate::replica_reads::read_from_replica(world, vec![self.key.clone()]).await
+                crate::replica_reads::read_from_replica(world, &format!("GET {}", self.key)).await
             && let Some(value) = parse_value(&reply)
         {
             self.check_value(value, was_visible);

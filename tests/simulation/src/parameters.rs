@@ -72,6 +72,8 @@ pub struct Parameters {
     pub has_scripts: bool,
     /// Whether the clients and the faults wait for the replicas to start, and some clients read from them.
     pub has_replicas: bool,
+    /// Whether the cluster has the feature `ReplicaReads`.
+    pub has_terms: bool,
 
     pub fault_kinds: Vec<FaultKind>,
     pub fault_duration: Duration,
@@ -131,6 +133,7 @@ impl Parameters {
             has_snapshots: false,
             has_scripts: false,
             has_replicas: false,
+            has_terms: true,
             fault_kinds: Vec::new(),
             fault_duration: Duration::ZERO,
             mean_fault_interval: Duration::from_secs(1),
@@ -251,16 +254,12 @@ impl Parameters {
 
     pub fn with_replicas(mut self) -> Self {
         self.node.cluster.standby_interval.get_or_insert(Duration::from_secs(30).into());
-        Self { has_replicas: true, node_count: self.node_count.max(3), ..self }
+        Self { has_replicas: true, has_terms: true, node_count: self.node_count.max(3), ..self }
     }
 
-    /// A term narrows availability, so only the runs with replica clients have terms.
     pub fn get_features(&self) -> FeatureSet {
-        let omitted = FeatureSet::from_features(if self.has_replicas {
-            &[]
-        } else {
-            &[Feature::ReplicaReads]
-        });
+        let omitted =
+            FeatureSet::from_features(if self.has_terms { &[] } else { &[Feature::ReplicaReads] });
         FeatureSet::from_bits(FeatureSet::SUPPORTED.to_bits() & !omitted.to_bits())
     }
 

@@ -4,43 +4,44 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use tierkv_commands::{
+    Arguments, Command, CommandKind, OwnedArguments, Protocol, ReplyWriter, execute_read,
+    resolve_command,
+};
 use tierkv_engine::{ReadScope, Snapshot};
-use tierkv_format::hash::HashView;
-use tierkv_format::{Record, RecordKind};
+use tierkv_format::Record;
 use tierkv_history::{Event, Operation};
 use tierkv_runtime::instrument::record_probe;
 use tierkv_runtime::{Executor, TaskClass};
+use tierkv_testkit::resp::parse_frame;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::client::Client;
-use crate::request::{KeyKind, Request, get_key_name};
+use crate::request::Request;
 use crate::resp::Reply;
 use crate::world::World;
 
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Returns what `GET` would, or for a hash `HMGET` of its fields `a` and `b`.
-fn render_record(record: &Option<Record>) -> Reply {
-    let render_value = |value: Option<&[u8]>| {
-        value.map_or(Reply::Null, |value| Reply::Text(String::from_utf8_lossy(value).into()))
-    };
-    match record {
-        Some(record) if record.get_kind() == RecordKind::Hash => {
-            let hash =
-                HashView::from_record(record.view()).expect("a replica's hash is well formed");
-            let get_value = |field| hash.get_value(field).expect("its entries are too");
-            Reply::Array([b"a", b"b"].map(|field| render_value(get_value(field))).into())
-        }
-        _ => render_value(record.as_ref().map(Record::get_value)),
-    }
+fn render_reply(command: &Command, arguments: Arguments<'_>, snapshot: &Snapshot) -> Vec<u8> {
+    let records =
+        Vec::from_iter(snapshot.records.iter().map(|record| record.as_ref().map(Record::view)));
+    let mut output = Vec::new();
+    let mut writer = ReplyWriter::new(&mut output, Protocol::Resp2);
+    execute_read(command, arguments, &records, snapshot.now_ms, &mut writer);
+    output
 }
 
-/// Reads `names`, which share a slot, on a process that has their replica. Returns `None` after a refusal.
-pub async fn read_from_replica(world: &World, names: Vec<String>) -> Option<Reply> {
+/// Runs `text` on a process that has the replica of its keys. Returns `None` unless it is a read that is answered.
+pub async fn read_from_replica(world: &World, text: &str) -> Option<Reply> {
+    let arguments = OwnedArguments::from_iter(text.split(' '));
+    let command = resolve_command(arguments.view())
+        .ok()
+        .filter(|command| command.kind == CommandKind::Read)?;
     let (hasher, mut random) = (world.record.get_hasher(), world.create_random());
-    let slot = hasher.hash_key(names[0].as_bytes()).get_slot();
+    let slot = hasher.hash_key(command.get_keys(arguments.view()).next()?).get_slot();
     let namespace = world.record.get_slot_map().get_namespace(slot);
     let mut processes = world.list_processes();
     processes.retain(|process| {
@@ -51,34 +52,32 @@ pub async fn read_from_replica(world: &World, names: Vec<String>) -> Option<Repl
     let (node, (sender, receiver)) = (process.get_node()?, oneshot::channel());
     let read = async move {
         let reader = node.cluster.open_replica_readers(&[namespace]).await.remove(0)?;
-        let keys = Vec::from_iter(names.iter().map(|name| hasher.hash_key(name.as_bytes())));
-        reader
-            .read_keys(&keys, scope, |left: &Snapshot, right: &Snapshot| {
-                left.records == right.records
-            })
-            .await
+        let keys =
+            Vec::from_iter(command.get_keys(arguments.view()).map(|key| hasher.hash_key(key)));
+        let render = |snapshot: &Snapshot| render_reply(command, arguments.view(), snapshot);
+        let snapshot = reader.read_keys(&keys, scope, |left, right| render(left) == render(right));
+        snapshot.await.map(|snapshot| render(&snapshot))
     };
     process.spawn(TaskClass::Current, read.map(|result| drop(sender.send(result))).boxed());
-    let snapshot = timeout(READ_TIMEOUT, receiver).await.ok()?.ok()?.ok()?;
+    let result = timeout(READ_TIMEOUT, receiver).await.ok()?.ok()?;
+    let output =
+        result.inspect_err(|refusal| tracing::info!(process = process.id, text, %refusal)).ok()?;
     record_probe("simulation.replica_read");
+    if command.is_for_collections() {
+        record_probe("simulation.replica_read_of_collection");
+    }
     if world.find_owner(namespace).is_some_and(|owner| world.find_process(owner).is_none()) {
         record_probe("simulation.replica_read_without_owner");
     }
-    Some(match &snapshot.records[..] {
-        [record] => render_record(record),
-        records => Reply::Array(records.iter().map(render_record).collect()),
-    })
+    let (frame, _) = parse_frame(&output).ok().flatten().expect("a reply is one RESP2 frame");
+    Some(frame.into())
 }
 
 /// Reads `key` of the history from a replica. The caller records the event.
 pub async fn read_key_from_replica(world: &World, key: u64) -> Option<Event> {
-    let mut names = vec![get_key_name(&world.parameters, key)];
-    if KeyKind::from_key(key) == KeyKind::Pair {
-        names.push(format!("{}b", names[0]));
-    }
-    let start_us = world.take_timestamp_us();
-    let reply = read_from_replica(world, names).await?;
-    let outcome = Request::new(key, Operation::Read).decode_outcome(&world.parameters, &reply)?;
+    let (request, start_us) = (Request::new(key, Operation::Read), world.take_timestamp_us());
+    let reply = read_from_replica(world, &request.encode_commands(&world.parameters)[0]).await?;
+    let outcome = request.decode_outcome(&world.parameters, &reply)?;
     let event = Event::new(key, start_us, world.take_timestamp_us(), Operation::Read, outcome);
     Some(Event { note: "replica".into(), ..event })
 }

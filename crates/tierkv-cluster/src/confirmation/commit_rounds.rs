@@ -11,9 +11,7 @@ use tierkv_format::{NamespaceId, Term};
 use tierkv_runtime::instrument::record_probe;
 
 use crate::ownership::{Ownership, WitnessPlan, end_term};
-use crate::transport::{
-    Attempts, Body, Confirm, ConfirmEntry, MAX_ROUND_NAMESPACES, Verdict, Votes,
-};
+use crate::transport::{Attempts, Body, Confirm, ConfirmEntry, MAX_MARK_COUNT, Verdict, Votes};
 
 const ATTEMPTS: Attempts = Attempts::new(5, 20);
 
@@ -29,7 +27,7 @@ impl CommitWitnesses for Ownership {
             };
             let plan = owned.get_plan();
             match groups.last_mut() {
-                Some(group) if group.0 == plan && group.1.len() < MAX_ROUND_NAMESPACES => {
+                Some(group) if group.0 == plan && group.1.len() < MAX_MARK_COUNT => {
                     group.1.push(namespace);
                 }
                 _ => groups.push((plan, vec![namespace])),
@@ -58,7 +56,8 @@ impl CommitWitnesses for Ownership {
 /// Returns whether each of `namespaces` is confirmed by a quorum of `plan`, or is fenced.
 async fn run_round(ownership: &Ownership, plan: &WitnessPlan, namespaces: &[&Namespace]) -> bool {
     let create_entry = |namespace: &&Namespace| {
-        let (Mark { term, batch, clock_ms }, epoch) = (namespace.get_mark(), namespace.get_epoch());
+        let (Mark { term, batch, clock_ms, horizon }, epoch) =
+            (namespace.get_mark(), namespace.get_epoch());
         ConfirmEntry {
             namespace: namespace.get_id().into(),
             epoch,
@@ -66,6 +65,8 @@ async fn run_round(ownership: &Ownership, plan: &WitnessPlan, namespaces: &[&Nam
             sequence: 0,
             term,
             batch,
+            horizon_version: horizon.version,
+            horizon_ms: horizon.time_ms,
         }
     };
     let request = Body::Confirm(Confirm {

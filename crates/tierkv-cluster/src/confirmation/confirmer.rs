@@ -280,12 +280,11 @@ impl Confirmer {
         let create_confirm_entry = |entry: &RoundEntry| {
             let namespace = &entry.state.owned.namespace;
             ConfirmEntry {
-                term: 0,
-                batch: 0,
                 namespace: namespace.get_id().into(),
                 epoch: namespace.get_epoch(),
                 clock_ms: entry.clock_ms,
                 sequence: namespace.get_published_sequence(),
+                ..ConfirmEntry::default()
             }
         };
         let request = Confirm {

@@ -2,17 +2,17 @@
 
 use std::sync::Arc;
 
-use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use tierkv_engine::{Mark, Replica, ReplicaReader, ReplicaRefusal};
+use futures::{FutureExt, StreamExt};
+use tierkv_engine::{Horizon, Mark, Replica, ReplicaReader, ReplicaRefusal};
 use tierkv_format::{NamedProcess, NamespaceId, Term};
 use tierkv_runtime::instrument::is_bug_planted;
 
 use crate::hash::hash_node_id;
 use crate::ownership::Ownership;
 use crate::placement::{get_read_quorum, get_revocation_quorum};
-use crate::transport::{Attempts, Body, Confirm, ConfirmEntry, MAX_ROUND_NAMESPACES};
+use crate::transport::{Attempts, Body, Confirm, ConfirmEntry, MAX_MARK_COUNT};
 
 const ATTEMPTS: Attempts = Attempts::new(4, 10);
 
@@ -25,15 +25,21 @@ struct Tally {
     term: Arc<Term>,
     /// In order.
     batches: Vec<u64>,
+    /// Whether `batches` has the mark that this process holds as a witness.
+    has_own_mark: bool,
     clock_ms: u64,
+    /// The earliest one.
+    horizon_ms: u64,
 }
 
 impl Tally {
-    fn add_mark(&mut self, entry: &ConfirmEntry) {
+    fn add_mark(&mut self, entry: &ConfirmEntry, is_own: bool) {
         if (entry.namespace, entry.term) == (self.namespace.into(), self.term.number) {
+            self.has_own_mark |= is_own;
             self.batches.push(entry.batch);
             self.batches.sort_unstable();
             self.clock_ms = self.clock_ms.max(entry.clock_ms);
+            self.horizon_ms = self.horizon_ms.min(entry.horizon_ms);
         }
     }
 
@@ -43,7 +49,14 @@ impl Tally {
             true => 1,
             false => get_revocation_quorum(self.term.witnesses.len()),
         };
-        self.batches.get(quorum.checked_sub(1)?).copied()
+        // Half of the other witnesses can end the term without this process (Q7).
+        let other_count =
+            self.term.witnesses.iter().filter(|witness| **witness != self.term.replica).count();
+        let has_other_quorum = self.batches.len() - usize::from(self.has_own_mark)
+            >= get_revocation_quorum(other_count)
+            || is_bug_planted("replica_asks_one_witness")
+            || is_bug_planted("replica_counts_its_own_mark");
+        self.batches.get(quorum.checked_sub(1)?).copied().filter(|_| has_other_quorum)
     }
 
     /// Returns the last batch that is confirmed as M4 requires, or 0.
@@ -64,7 +77,8 @@ impl Tally {
             batch.filter(|_| membership.has_registration_lease() && !membership.is_stopped());
         let (batch, held_batch) =
             (batch.ok_or(ReplicaRefusal::Unconfirmed)?, self.get_held_batch());
-        let mark = Mark { term: self.term.number, batch, clock_ms: self.clock_ms };
+        let horizon = Horizon { version: 0, time_ms: self.horizon_ms };
+        let mark = Mark { term: self.term.number, batch, clock_ms: self.clock_ms, horizon };
         ReplicaReader::open(node.engine.clone(), self.replica, mark, held_batch).await
     }
 }
@@ -81,9 +95,18 @@ pub(crate) async fn open_replica_readers(
             && ownership.is_replica_of(namespace, &term)
         {
             let group = groups.iter_mut().find(|group| {
-                group.len() < MAX_ROUND_NAMESPACES && group[0].term.witnesses == term.witnesses
+                group.len() < MAX_MARK_COUNT && group[0].term.witnesses == term.witnesses
             });
-            let tally = Tally { index, namespace, replica, term, batches: Vec::new(), clock_ms: 0 };
+            let tally = Tally {
+                index,
+                namespace,
+                replica,
+                term,
+                batches: Vec::new(),
+                has_own_mark: false,
+                clock_ms: 0,
+                horizon_ms: u64::MAX,
+            };
             match group {
                 Some(group) => group.push(tally),
                 None => groups.push(vec![tally]),
@@ -116,13 +139,14 @@ async fn run_round(ownership: &Ownership, tallies: &mut [Tally]) {
     let term = tallies[0].term.clone();
     let mut replies = FuturesUnordered::new();
     for witness in &term.witnesses {
-        replies.push(request_marks(ownership, witness, &request));
+        let is_own = *witness == term.replica;
+        replies.push(request_marks(ownership, witness, &request).map(move |reply| (reply, is_own)));
     }
     while !tallies.iter().all(Tally::is_sufficient)
-        && let Some(reply) = replies.next().await
+        && let Some((reply, is_own)) = replies.next().await
     {
         let entries = reply.map_or(Vec::new(), |reply| reply.entries);
-        tallies.iter_mut().zip(&entries).for_each(|(tally, entry)| tally.add_mark(entry));
+        tallies.iter_mut().zip(&entries).for_each(|(tally, entry)| tally.add_mark(entry, is_own));
     }
 }
 

@@ -28,20 +28,32 @@ pub(super) fn handle_peer_datagram(ownership: &Ownership, address: SocketAddr, d
             record_probe("cluster.round_answered_by_worker");
             ownership.transport.reply(message.origin, Body::Votes(ownership.vote_on_round(round)));
         }
+        Body::ReadMarks(round) if try_accept_round(ownership, &message, round) => {
+            ownership.transport.reply(message.origin, Body::Marks(ownership.report_marks(round)));
+        }
+        Body::Marks(_) if try_accept_datagram(ownership, &message) => {
+            ownership.transport.deliver_reply(message.origin, message.body);
+        }
         _ => ownership.transport.forward_to_peer_thread(message),
     }
 }
 
 /// Accepts `message` if it is new and from an admitted process, unless the peer thread would do more than answer it.
 fn try_accept_round(ownership: &Ownership, message: &Received, round: &Confirm) -> bool {
-    let Received { origin, sequence, .. } = message;
     let mut namespaces =
         round.entries.iter().filter_map(|entry| ownership.node.parse_namespace(entry.namespace));
+    namespaces.all(|namespace| ownership.has_read_head(namespace))
+        && try_accept_datagram(ownership, message)
+}
+
+fn try_accept_datagram(
+    ownership: &Ownership,
+    Received { origin, sequence, .. }: &Received,
+) -> bool {
     !origin.is_anonymous()
         && !ownership.membership.is_stopped()
         && !ownership.membership.is_reported_failed()
         && ownership.membership.is_known_to_peers()
-        && namespaces.all(|namespace| ownership.has_read_head(namespace))
         && ownership.transport.check_datagram(&origin.sender, origin.stream, *sequence)
             == AdmissionDecision::Accepted
 }

@@ -55,7 +55,14 @@ pub(crate) async fn follow_owners(
         // A standby that has become the target needs its replica until its takeover.
         let is_target = |namespace| layout.get_target(namespace) == Some(node.key);
         let is_standby = |namespace| namespaces.binary_search(&namespace).is_ok();
-        node.engine.retain_replicas(|namespace| is_standby(namespace) || is_target(namespace));
+        // Further failures can change both roles, while only this replica can answer until a takeover.
+        let is_orphaned = |namespace| {
+            let owner = membership.get_owner(namespace).and_then(|key| membership.get_member(key));
+            owner.is_some_and(|owner| owner.is_failed)
+        };
+        node.engine.retain_replicas(|namespace| {
+            is_standby(namespace) || is_target(namespace) || is_orphaned(namespace)
+        });
 
         let mut owners = BTreeMap::<u64, (Arc<Member>, Vec<NamespaceId>)>::new();
         for namespace in node.list_namespaces() {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::future::try_join;
 use tierkv_engine::{Activation, EngineError, ForeignCache, Head, WarmUpRole};
 use tierkv_format::{FeatureSet, NamespaceId};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
@@ -15,6 +16,7 @@ use super::purge::Purger;
 use super::revocation::RevocationBlocked;
 use super::routing::LocalState;
 use super::state::Ownership;
+use super::terms::find_live_member;
 use super::witness::HeadError;
 use super::witness_change::{list_processes, maintain_witnesses};
 use super::{handover, peer_sequences, revocation};
@@ -368,14 +370,22 @@ impl NamespaceManager {
                 false => revocation::revoke_owner(ownership, &manifest, epoch).await,
             }
         };
+        let end_term = async || match is_bug_planted("serve_before_term_ends") {
+            true => Ok(()),
+            false => revocation::end_inherited_term(ownership, &manifest, false).await,
+        };
+        // A running replica answers reads until the activation. The proof that another has exited takes time.
+        let is_term_ended_early = manifest
+            .get_open_term()
+            .is_some_and(|term| find_live_member(ownership, &term.replica).is_none());
         // A read-only owner serves during the activation, which names it for later claimants to revoke.
         // Format version 1 has no such field.
         let is_revocation_deferred = is_owner_read_only
             && manifest.predecessor.is_none()
             && manifest.get_features() != FeatureSet::EMPTY;
-        if !is_revocation_deferred {
-            revoke().await?;
-        }
+        let revoke_early = async { if is_revocation_deferred { Ok(()) } else { revoke().await } };
+        let end_term_early = async { if is_term_ended_early { end_term().await } else { Ok(()) } };
+        try_join(revoke_early, end_term_early).await?;
 
         let witnesses = ownership.placement.get_layout().witnesses.clone();
         let activation = Activation {
@@ -390,9 +400,8 @@ impl NamespaceManager {
             record_probe("cluster.revoked_after_activation");
             revoke().await?;
         }
-        // The replica answers reads until now.
-        if !is_bug_planted("serve_before_term_ends") {
-            revocation::end_inherited_term(ownership, &manifest, false).await?;
+        if !is_term_ended_early {
+            end_term().await?;
         }
         let activated = published.start_namespace(ownership.witness_table.get_clock_ms(namespace));
         activated.wait_for_ledger().await;

@@ -165,6 +165,7 @@ pub(crate) async fn end_term(
     let revoke = Revoke { namespace: namespace.into(), epoch: 0, ended_term: term.number };
     let mut replies = FuturesUnordered::new();
     let others = term.witnesses.iter().filter(|witness| **witness != term.replica);
+    let other_count = others.clone().count();
     for named in [&term.replica].into_iter().chain(others) {
         replies.push(async move {
             let evidence =
@@ -180,7 +181,7 @@ pub(crate) async fn end_term(
     }
     let mut missing_count = match is_bug_planted("one_witness_ends_term") {
         true => 1,
-        false => get_read_quorum(term.witnesses.len()),
+        false => get_read_quorum(other_count),
     };
     let mut blocked = RevocationBlocked::default();
     while let Some((named, evidence)) = replies.next().await {

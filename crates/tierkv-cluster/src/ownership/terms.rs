@@ -11,19 +11,21 @@ use crate::hash::hash_node_id;
 use crate::membership::Member;
 use crate::placement::get_read_quorum;
 
+pub(super) fn find_live_member(ownership: &Ownership, named: &NamedProcess) -> Option<Arc<Member>> {
+    let member = ownership.membership.get_member(hash_node_id(&named.node_id))?;
+    (member.process_id == named.process_id && member.is_live()).then_some(member)
+}
+
 /// Returns the replica that the term of `owned` should have, or why it should have no term.
 fn choose_replica(
     ownership: &Ownership,
     owned: &OwnedNamespace,
 ) -> Result<NamedProcess, &'static str> {
     if !owned.namespace.has_feature(Feature::ReplicaReads) {
-        return Err("replica reads are not enabled");
+        return Err("`tierkv upgrade` has not enabled replica reads");
     }
-    let find_member = |named: &NamedProcess| {
-        let member = ownership.membership.get_member(hash_node_id(&named.node_id))?;
-        (member.process_id == named.process_id && member.is_live()).then_some(member)
-    };
-    let replica = owned.namespace.list_replicas().iter().find_map(find_member);
+    let replica =
+        owned.namespace.list_replicas().iter().find_map(|named| find_live_member(ownership, named));
     let replica = replica.ok_or("no standby has a replica")?;
     // Without the replica and a quorum of the witnesses, nobody could end the term or commit in it.
     let witnesses = &owned.get_plan().witnesses;

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::SeqCst;
 
-use tierkv_engine::{EngineError, Head, read_head};
+use tierkv_engine::{EngineError, Head, Horizon, Mark, read_head};
 use tierkv_format::id::get_manifest_key;
 use tierkv_format::{NamespaceId, Term};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
@@ -56,9 +56,10 @@ impl Ownership {
         let can_vote = self.can_vote(round);
         let find_mark = |entry: &ConfirmEntry| {
             let namespace = self.node.parse_namespace(entry.namespace).filter(|_| can_vote)?;
-            let batch = self.witness_table.get_marked_batch(namespace, entry.term)?;
+            let mark = self.witness_table.get_mark(namespace, entry.term)?;
             Some(ConfirmEntry {
-                batch,
+                batch: mark.batch,
+                horizon_ms: mark.horizon.time_ms,
                 clock_ms: self.witness_table.get_clock_ms(namespace),
                 ..*entry
             })
@@ -104,7 +105,9 @@ impl Ownership {
         }
         self.record_commit(namespace, entry.sequence);
         if entry.term > 0 {
-            self.witness_table.record_mark(namespace, entry.term, entry.batch);
+            let ConfirmEntry { term, batch, clock_ms, .. } = *entry;
+            let horizon = Horizon { version: entry.horizon_version, time_ms: entry.horizon_ms };
+            self.witness_table.record_mark(namespace, Mark { term, batch, clock_ms, horizon });
         }
         Verdict::Confirmed
     }

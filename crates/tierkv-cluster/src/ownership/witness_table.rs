@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::Mutex;
+use tierkv_engine::Mark;
 use tierkv_format::NamespaceId;
 use tierkv_runtime::instrument::is_bug_planted;
 
@@ -14,8 +15,8 @@ struct WitnessState {
     has_read_head: AtomicBool,
     /// This process may have confirmed `epoch`.
     is_confirmed: AtomicBool,
-    /// The term and the batch of the highest mark whose epoch was confirmed.
-    mark: Mutex<(u64, u64)>,
+    /// The highest one whose epoch was confirmed.
+    mark: Mutex<Mark>,
     /// This process takes no part in this term or an earlier one, as a witness or as the replica.
     ended_term: AtomicU64,
 }
@@ -66,19 +67,19 @@ impl WitnessTable {
         is_current
     }
 
-    pub fn record_mark(&self, namespace: NamespaceId, term: u64, batch: u64) {
-        let mut mark = self.get_state(namespace).mark.lock();
-        if (term, batch) > *mark || is_bug_planted("mark_decreases") {
-            *mark = (term, batch);
+    pub fn record_mark(&self, namespace: NamespaceId, mark: Mark) {
+        let mut held = self.get_state(namespace).mark.lock();
+        if mark > *held || is_bug_planted("mark_decreases") {
+            *held = mark;
         }
     }
 
-    /// Returns the marked batch of `term` until that ends, also if its epoch is revoked (Q4).
-    pub fn get_marked_batch(&self, namespace: NamespaceId, term: u64) -> Option<u64> {
-        let (marked_term, batch) = *self.get_state(namespace).mark.lock();
+    /// Returns the mark of `term` until that ends, also if its epoch is revoked (Q4).
+    pub fn get_mark(&self, namespace: NamespaceId, term: u64) -> Option<Mark> {
+        let mark = *self.get_state(namespace).mark.lock();
         let is_open =
             !self.has_term_ended(namespace, term) || is_bug_planted("witness_answers_ended_term");
-        (marked_term == term && is_open).then_some(batch)
+        (mark.term == term && is_open).then_some(mark)
     }
 
     pub fn end_term(&self, namespace: NamespaceId, term: u64) {

@@ -12,6 +12,8 @@ pub(crate) const MAX_DATAGRAM_BYTES: usize = 1440;
 /// The room for the records of an [`Update`].
 pub(crate) const MAX_BODY_BYTES: usize = 1300;
 pub(crate) const MAX_ROUND_NAMESPACES: usize = 32;
+/// The same for entries with marks.
+pub(crate) const MAX_MARK_COUNT: usize = 24;
 
 const TAG_BYTES: usize = 16;
 
@@ -185,6 +187,11 @@ pub(crate) struct ConfirmEntry {
     pub term: u64,
     #[prost(uint64, tag = "6")]
     pub batch: u64,
+    /// With `horizon_ms`, the mark's horizon (Q8).
+    #[prost(uint64, tag = "7")]
+    pub horizon_version: u64,
+    #[prost(uint64, tag = "8")]
+    pub horizon_ms: u64,
 }
 
 /// The reply to a [`Confirm`].

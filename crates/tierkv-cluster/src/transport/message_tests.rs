@@ -40,7 +40,7 @@ fn append_tag(mut content: Vec<u8>) -> Vec<u8> {
 
 fn generate_body() -> impl Strategy<Value = Body> {
     let entry = any::<(u32, u64, u64, u64)>().prop_map(|(namespace, epoch, clock_ms, sequence)| {
-        ConfirmEntry { term: 0, batch: 0, namespace, epoch, clock_ms, sequence }
+        ConfirmEntry { namespace, epoch, clock_ms, sequence, ..ConfirmEntry::default() }
     });
     prop_oneof![
         (prop::collection::vec(entry, 0..8), any::<bool>()).prop_map(
@@ -122,12 +122,23 @@ fn version_without_a_key_is_refused() {
 fn largest_messages_fit_one_datagram() {
     let maximum = u64::MAX;
     let entry = ConfirmEntry {
-        term: 0,
-        batch: 0,
         namespace: u16::MAX.into(),
         epoch: maximum,
         clock_ms: maximum,
         sequence: maximum,
+        ..ConfirmEntry::default()
+    };
+    // A count of swaps or rounds stays below this for a thousand years.
+    let (count, time_ms) = (1 << 41, 1 << 48);
+    let mark = ConfirmEntry {
+        epoch: count,
+        clock_ms: time_ms,
+        sequence: 0,
+        term: count,
+        batch: count,
+        horizon_version: count,
+        horizon_ms: time_ms,
+        ..entry
     };
     let member = MemberRecord {
         is_entry_only: true,
@@ -154,6 +165,7 @@ fn largest_messages_fit_one_datagram() {
             entries: vec![entry; MAX_ROUND_NAMESPACES],
             is_owner_registered: true,
         }),
+        Body::Confirm(Confirm { entries: vec![mark; MAX_MARK_COUNT], is_owner_registered: true }),
         Body::Sync(SyncRequest { digests: vec![1; BUCKET_COUNT], members: vec![member; 2] }),
     ] {
         assert!(encode_message(&wrap_body(body)).len() <= MAX_DATAGRAM_BYTES);

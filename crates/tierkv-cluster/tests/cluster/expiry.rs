@@ -16,7 +16,10 @@ const SET_FOR_A_DAY: Request = Request::SetExpiring { time_to_live_ms: 86_400_00
 async fn check_restart(restart_count: usize, offsets_ms: [i64; 2], seed: u64) {
     let cluster = TestCluster::create(seed, 3).await;
     let start_node = async |index, offset_ms| {
-        cluster.try_start_node(index, cluster.create_config(index), offset_ms).await.unwrap();
+        let mut config = cluster.create_config(index);
+        // A node that reaches neither the replica nor a witness cannot end a term (Q7).
+        config.standby_interval.take_if(|_| restart_count == 1);
+        cluster.try_start_node(index, config, offset_ms).await.unwrap();
     };
     cluster.backend.set_latency(tierkv_store::Latency::Fixed(SECOND / 500));
     join_all((0..3).map(|index| start_node(index, offsets_ms[0]))).await;

@@ -42,11 +42,12 @@ impl Engine {
             || is_bug_planted("no_nonce")
             || is_bug_planted("no_read_after_void")
             || is_bug_planted("revoke_head_writer_only");
-        let Some(witnesses) = witnesses.filter(|_| !is_disabled) else { return true };
+        let Some(witnesses) = witnesses else { return true };
         let Some(witnesses) = witnesses.upgrade() else { return false };
         let unfenced = namespaces.iter().filter(|namespace| !namespace.is_fenced());
         let marks = Vec::from_iter(namespaces.iter().map(|namespace| namespace.get_mark()));
-        let is_confirmed = witnesses.confirm_epochs(&Vec::from_iter(unfenced.cloned())).await;
+        let is_confirmed =
+            is_disabled || witnesses.confirm_epochs(&Vec::from_iter(unfenced.cloned())).await;
         if is_confirmed {
             namespaces.iter().zip(marks).for_each(|(each, mark)| each.record_held_mark(mark));
         }

@@ -15,11 +15,12 @@ mod sequencer;
 mod sequencer_tests;
 mod state;
 mod term;
+mod term_clock;
 
 pub(crate) use committer::{Change, ChangeRequest};
 pub use confirmation::CommitWitnesses;
 pub(crate) use driver::{Driver, Log, LogSource, SwapInput};
 pub(crate) use sequencer::{Demand, Sequencer};
 pub(crate) use state::CommitState;
-pub use term::Mark;
 pub(crate) use term::TermState;
+pub use term::{Horizon, Mark};

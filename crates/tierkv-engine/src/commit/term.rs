@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tierkv_format::{Key, NamedProcess, Term};
+use tierkv_runtime::TaskClass;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::time::sleep;
 
@@ -16,13 +17,22 @@ use crate::namespace::Namespace;
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
-/// What an owner may have shown to a client, as far as one witness knows.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+/// What an owner may have shown to a client, as far as one witness knows. In a later mark, no field is lower.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Mark {
     /// 0 outside a term.
     pub term: u64,
     pub batch: u64,
     pub clock_ms: u64,
+    pub horizon: Horizon,
+}
+
+/// The last time at which a replica may answer (Q8).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Horizon {
+    /// Counts the owner's changes of `time_ms`. The highest one applies.
+    pub version: u64,
+    pub time_ms: u64,
 }
 
 #[derive(Default)]
@@ -35,6 +45,8 @@ pub(crate) struct TermState {
     /// first mark of a term must cover a batch that is about to become visible.
     marked_batch: u64,
     marked_clock_ms: u64,
+    marked_horizon: Horizon,
+    has_clock_task: bool,
     /// The latest one that a quorum has confirmed.
     held_mark: Mark,
 }
@@ -57,14 +69,18 @@ impl Namespace {
             term: term.number,
             batch,
             clock_ms,
+            horizon: state.marked_horizon,
         })
     }
 
     /// Publishes a term with `replica` and the published witnesses, which rounds must use until it ends.
     pub async fn open_term(self: &Arc<Self>, replica: NamedProcess) -> Result<(), EngineError> {
         self.publish_change(Change::Term(replica)).await?;
-        // The replica needs a first mark. If this one is lost, the next swap sends another.
-        self.engine.confirm_by_witnesses(std::slice::from_ref(self)).await;
+        // That task sends the first mark, which the replica needs.
+        if !std::mem::replace(&mut self.term_state.lock().has_clock_task, true) {
+            self.spawn_task(TaskClass::Control, self.clone().maintain_term_clock());
+        }
+        self.writer.horizon_wakeup.notify_one();
         Ok(())
     }
 
@@ -110,6 +126,21 @@ impl Namespace {
         self.expose_marked_batch(&state);
     }
 
+    pub(super) fn set_marked_horizon(&self, time_ms: u64) {
+        let horizon = &mut self.term_state.lock().marked_horizon;
+        *horizon = Horizon { version: horizon.version + 1, time_ms };
+    }
+
+    /// Returns whether no quorum is known to hold the current horizon in the current term.
+    pub(super) fn is_horizon_pending(&self) -> bool {
+        self.is_mark_pending(Mark { batch: 0, clock_ms: 0, ..self.get_mark() })
+    }
+
+    /// Returns the latest time that a quorum has held in a term.
+    pub(crate) fn get_held_clock_ms(&self) -> u64 {
+        self.term_state.lock().held_mark.clock_ms
+    }
+
     fn expose_marked_batch(&self, state: &TermState) {
         if state.term.is_some()
             && state.marked_batch > self.progress.get_visible_batch()
@@ -145,16 +176,17 @@ impl Namespace {
 
     pub(super) fn record_held_mark(&self, mark: Mark) {
         let held = &mut self.term_state.lock().held_mark;
-        if (mark.term, mark.batch, mark.clock_ms) > (held.term, held.batch, held.clock_ms) {
-            *held = mark;
-        }
+        *held = mark.max(*held);
     }
 
     /// Every mark of a later term covers `mark`.
     fn is_mark_pending(&self, mark: Mark) -> bool {
         let TermState { term, held_mark: held, .. } = &*self.term_state.lock();
         term.as_ref().is_some_and(|term| term.number == mark.term)
-            && (held.term < mark.term || held.batch < mark.batch || held.clock_ms < mark.clock_ms)
+            && (held.term < mark.term
+                || held.batch < mark.batch
+                || held.clock_ms < mark.clock_ms
+                || held.horizon < mark.horizon)
             && !self.is_fenced()
     }
 }

@@ -79,7 +79,7 @@ pub(crate) struct FedState {
     pub manifest: Option<Box<FedManifest>>,
     #[prost(message, repeated, tag = "4")]
     pub samples: Vec<Sample>,
-    /// A published time such that every request evaluated before it is visible (Q6).
+    /// A published or held time such that every request evaluated before it is visible (Q6).
     #[prost(uint64, tag = "5")]
     pub closed_ms: u64,
 }

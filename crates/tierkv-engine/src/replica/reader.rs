@@ -1,8 +1,9 @@
-//! Linearizable reads of a replica (Q5, Q6). The caller supplies the marks of the term's witnesses.
+//! Linearizable reads of a replica (Q5, Q6, Q8). The caller supplies the marks of the term's witnesses.
 
 use std::sync::Arc;
 
-use tierkv_format::{Key, Term};
+use smallvec::SmallVec;
+use tierkv_format::{Key, Record, Term};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::time::{Instant, timeout_at};
 
@@ -11,7 +12,7 @@ use crate::clock::TimeBounds;
 use crate::commit::Mark;
 use crate::engine::Engine;
 use crate::error::ReadError;
-use crate::snapshot::{LoadedRead, Snapshot};
+use crate::snapshot::{LoadedRead, Snapshot, get_live_record};
 
 /// Why only the owner can answer a read. None of these says anything about the key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -22,7 +23,7 @@ pub enum ReplicaRefusal {
     Unconfirmed,
     #[error("the replica lacks a batch that may be visible")]
     Behind,
-    #[error("the reply depends on an expiry that the owner has not confirmed")]
+    #[error("the reply may depend on an expiry that the owner has not confirmed")]
     UncertainExpiry,
     #[error("a row is not cached")]
     NotCached,
@@ -104,8 +105,12 @@ impl ReplicaReader {
 
         let now_ms = own_time.now_ms.max(clock_ms).max(mark.clock_ms);
         let time = TimeBounds { now_ms, latest_ms: own_time.latest_ms.max(now_ms) };
+        if time.latest_ms > mark.horizon.time_ms && !is_bug_planted("replica_ignores_horizon") {
+            record_probe("engine.replica_passed_horizon");
+            return Err(ReplicaRefusal::UncertainExpiry);
+        }
         let deadline = Instant::now() + engine.config.read_timeout.get();
-        let records = match (&view.runs, scope) {
+        let records: SmallVec<[Record; 1]> = match (&view.runs, scope) {
             (None, _) => view.list_ram_records().cloned().collect(),
             (Some(runs), ReadScope::Caches) => {
                 let load = rows.load_cached_sources(view.sources, runs);
@@ -115,6 +120,19 @@ impl ReplicaReader {
                 rows.load_sources(view.sources, runs, deadline).await?
             }
         };
+        // A queued request may have used data that has expired since the closed time, and changed any part of its row.
+        for record in
+            records.iter().filter(|record| record.view().has_expired_data(time.latest_ms + 1))
+        {
+            let (closed_record, _) = get_live_record(record, closed_ms)?;
+            if closed_record
+                .is_some_and(|record| record.view().has_expired_data(time.latest_ms + 1))
+                && !is_bug_planted("replica_expires_by_own_clock")
+            {
+                record_probe("engine.replica_expiry_refused");
+                return Err(ReplicaRefusal::UncertainExpiry);
+            }
+        }
         let read = LoadedRead {
             records,
             record_indexes: None,
@@ -123,11 +141,6 @@ impl ReplicaReader {
             queued: None,
         };
         let snapshot = read.resolve_expiry(is_same_reply).await?;
-        if snapshot.required_clock_ms > closed_ms && !is_bug_planted("replica_expires_by_own_clock")
-        {
-            record_probe("engine.replica_expiry_refused");
-            return Err(ReplicaRefusal::UncertainExpiry);
-        }
         engine.counters.replica_reads_total.inc();
         Ok(Snapshot { required_clock_ms: 0, ..snapshot })
     }

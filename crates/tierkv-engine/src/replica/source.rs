@@ -139,7 +139,8 @@ impl Namespace {
         }
         let (manifest, clock_ms) = (self.get_published(), self.get_published_clock_ms());
         let visible_batch = self.progress.get_visible_batch();
-        let closed_ms = clock_ms.min(self.writer.get_oldest_evaluation_ms().unwrap_or(u64::MAX));
+        let closed_ms = clock_ms.max(self.get_held_clock_ms());
+        let closed_ms = closed_ms.min(self.writer.get_oldest_evaluation_ms().unwrap_or(u64::MAX));
         let samples = self.feed.sampler.lock().take_due_samples(self, &manifest, clock_ms);
         // Fencing discards the rows, and the batches that this publication should have made visible.
         if self.get_tree().is_err() {

@@ -6,6 +6,7 @@ use tierkv_format::{Feature, OwnedKey, Record, RecordKind, RequestId};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 
 use super::admission::Admission;
+use super::horizon::InputExpiry;
 use super::inputs::{Input, Inputs, is_repeat};
 use super::submit::WriteRequest;
 use super::ticket::{Evaluation, Outcome};
@@ -53,7 +54,7 @@ impl Writer {
     }
 
     /// Fails, without any effect, with the keys whose records the check of erase blocks needs as inputs.
-    /// It fails with none if the request needs a ticket.
+    /// It fails with none if the request needs a ticket, or waits for the horizon.
     pub(super) fn evaluate_commands(
         &self,
         state: &mut WriteState,
@@ -116,6 +117,10 @@ impl Writer {
                 Err(std::mem::take(&mut transaction.blocks.missing_keys))
             }
             Err(WriteError::NotJournaled) => Err(Vec::new()),
+            Err(_) if state.horizon.is_request_waiting() => {
+                self.horizon_wakeup.notify_one();
+                Err(Vec::new())
+            }
             result => Ok(result.unwrap_or_else(Evaluation::from)),
         }
     }
@@ -141,6 +146,14 @@ impl Writer {
         let has_expiring_input = (inputs[first_data_index..].iter())
             .any(|input| input.record.view().get_expiry().get_earliest_ms().is_some());
         let mut required_clock_ms = 0;
+        let mut input_expiry =
+            InputExpiry { earliest_ms: u64::MAX, is_queued: input_batch > Some(0) };
+        let mut record_input_expiry = |record: &Record| {
+            let expiry_ms =
+                has_expiring_input.then(|| record.view().get_expiry().get_earliest_ms());
+            input_expiry.earliest_ms =
+                expiry_ms.flatten().unwrap_or(u64::MAX).min(input_expiry.earliest_ms);
+        };
         transaction.features = self.context.published.get_features();
         let logs_edits = transaction.features.contains(Feature::LoggedEdits);
         for Input { record, base_batch, .. } in inputs.drain(first_data_index..) {
@@ -149,6 +162,7 @@ impl Writer {
             if record.get_kind() != RecordKind::Damaged
                 && !record.view().has_expired_data(latest_ms)
             {
+                record_input_expiry(&record);
                 transaction.add_read(record, base_batch);
                 continue;
             } else if transaction.has_version(record.get_key()) {
@@ -165,6 +179,7 @@ impl Writer {
             required_clock_ms = required_clock_ms.max(clock_ms);
             let changes =
                 base_batch.and_then(|_| list_expiry_changes(record.view(), pruned.view(), now_ms));
+            record_input_expiry(&pruned);
             transaction.add_pruned_read(pruned, base_batch.zip(changes));
         }
 
@@ -179,6 +194,13 @@ impl Writer {
         let is_journaled = !transaction.deletions.journaled_positions.is_empty();
         if is_journaled && !request.has_ticket {
             return Err(WriteError::NotJournaled);
+        }
+        let hidden_ms = state.find_hidden_expiry_ms(transaction, input_expiry);
+        let may_wait = transaction.has_writes()
+            || request.request_id.is_some()
+            || state.queue.get_oldest_evaluation_ms().is_some();
+        if may_wait && !state.horizon.admit_request(hidden_ms, now_ms) {
+            return Err(WriteError::QueueFull);
         }
         transaction.blocks.update_counters(&self.context.engine.counters);
         let is_imported = transaction.has_only_imported_writes();
@@ -227,6 +249,7 @@ impl Writer {
                 && !is_bug_planted("read_ignores_queued_read")
             {
                 self.add_expiry_dependencies(&mut state.expiry_dependencies, transaction, batch);
+                state.horizon.record_request(batch, hidden_ms, u64::MAX);
             }
             let batch = input_batch.filter(|_| !is_bug_planted("early_failure_reply"));
             let outcome = Outcome { reply, confirmation: Some(required_clock_ms) };
@@ -249,6 +272,9 @@ impl Writer {
             state.queue.try_reserve(transaction.get_memory_bytes(), now_ms, request.admission);
         let batch = batch.ok_or(WriteError::QueueFull)?;
         self.add_expiry_dependencies(&mut state.expiry_dependencies, transaction, batch.number);
+        let lowered_ms =
+            transaction.find_written_expiry_ms().filter(|ms| *ms < input_expiry.earliest_ms);
+        state.horizon.record_request(batch.number, hidden_ms, lowered_ms.unwrap_or(u64::MAX));
         if transaction.time.has_relative_expiry {
             batch.has_relative_expiry = true;
             state.queued_expiries.record_batch(batch.number, transaction.time.expected_offset_ms);

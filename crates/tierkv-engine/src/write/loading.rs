@@ -312,7 +312,7 @@ impl Writer {
 
     /// Evaluates the requests of `slot` up to the first that still lacks a record.
     fn evaluate_loaded_requests(self: &Arc<Self>, state: &mut WriteState, slot: u16) {
-        while !state.is_paused
+        while state.may_evaluate()
             && let Some(slot_queue) = state.slot_queues.get_mut(&slot)
         {
             if slot_queue.requests.is_empty() {

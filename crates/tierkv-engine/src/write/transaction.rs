@@ -325,6 +325,12 @@ impl<'a> Transaction<'a> {
             && !(is_refused && is_bug_planted("refused_request_has_one_key"))
     }
 
+    #[inline]
+    pub(super) fn find_written_expiry_ms(&self) -> Option<u64> {
+        let versions = self.versions.iter().filter(|version| version.is_written);
+        versions.filter_map(|version| version.content.get_expiry().get_earliest_ms()).min()
+    }
+
     /// Returns the position and the earliest expiry time of each written data key.
     pub(super) fn list_data_writes(&self) -> Vec<(Position, Option<u64>)> {
         let versions = self.versions.iter().filter(|version| version.is_written);

@@ -20,6 +20,7 @@ use tokio::time::Instant;
 use super::admission::Admission;
 use super::batch::{Batch, BatchEnd};
 use super::evaluation::Conditions;
+use super::horizon::HorizonState;
 use super::inputs::{InputReader, Inputs, append_inputs, collect_inputs};
 use super::loading::{REQUEST_OVERHEAD_BYTES, SlotQueue};
 use super::overload::OverloadDetector;
@@ -60,6 +61,7 @@ pub(super) struct WriteState {
     pub is_accepting: bool,
     /// An ingest is committing, so every request waits in `slot_queues`.
     pub is_paused: bool,
+    pub horizon: HorizonState,
     /// The requests that wait for a read, or for an earlier request of their slot.
     pub slot_queues: BTreeMap<u16, SlotQueue>,
     pub inputs: InputReader,
@@ -72,6 +74,14 @@ pub(super) struct WriteState {
     pub queued_clear_batch: Option<u64>,
 }
 
+impl WriteState {
+    /// Returns false if every request must wait in `slot_queues`.
+    #[inline]
+    pub fn may_evaluate(&self) -> bool {
+        !self.is_paused && !self.horizon.is_request_waiting()
+    }
+}
+
 #[repr(align(64))]
 pub(crate) struct Writer {
     pub(super) context: WriteContext,
@@ -81,6 +91,8 @@ pub(crate) struct Writer {
     pub(super) inputs: InputReader,
     deferred: Mutex<Vec<(WriteRequest, oneshot::Sender<Evaluation>, Reservation)>>,
     has_deferred: AtomicBool,
+    /// Wakes the task that calls [`Self::plan_horizon`].
+    pub horizon_wakeup: Notify,
 }
 
 impl Writer {
@@ -91,6 +103,7 @@ impl Writer {
             queue: Queue::new(pool.clone(), config.batch_bytes, next_batch),
             is_accepting: true,
             is_paused: false,
+            horizon: HorizonState::default(),
             slot_queues: BTreeMap::new(),
             inputs: InputReader::new(context.rows.clone()),
             next_load_id: 0,
@@ -103,9 +116,17 @@ impl Writer {
             queued_expiries: QueuedExpiries::default(),
             queued_clear_batch: None,
         };
-        let (batch_end, deferred, has_deferred) = Default::default();
+        let (batch_end, deferred, has_deferred, horizon_wakeup) = Default::default();
         let inputs = InputReader::new(context.rows.clone());
-        Self { context, state: Mutex::new(state), batch_end, inputs, deferred, has_deferred }
+        Self {
+            context,
+            state: Mutex::new(state),
+            batch_end,
+            inputs,
+            deferred,
+            has_deferred,
+            horizon_wakeup,
+        }
     }
 
     #[inline]
@@ -114,7 +135,7 @@ impl Writer {
     }
 
     /// Locks the state, and runs the deferred requests.
-    fn lock_in_order(self: &Arc<Self>) -> MutexGuard<'_, WriteState> {
+    pub(super) fn lock_in_order(self: &Arc<Self>) -> MutexGuard<'_, WriteState> {
         let mut state = self.state.lock();
         self.run_deferred_requests(&mut state);
         state
@@ -181,7 +202,7 @@ impl Writer {
         let state = &mut *state.unwrap_or_else(|| self.lock_in_order());
         if !state.is_accepting {
             return Stage::Evaluated(WriteError::NotOwner.into());
-        } else if state.is_paused || state.slot_queues.contains_key(&request.slot) {
+        } else if !state.may_evaluate() || state.slot_queues.contains_key(&request.slot) {
             return self.enqueue_request(state, request, admission);
         }
         let request_id = request.request_id.as_ref();
@@ -208,7 +229,7 @@ impl Writer {
         evaluate: impl FnOnce(&mut Transaction) -> Vec<u8>,
     ) -> Option<Evaluation> {
         let mut state = self.try_lock_in_order()?;
-        if !state.is_accepting || state.is_paused || state.slot_queues.contains_key(&slot) {
+        if !state.is_accepting || !state.may_evaluate() || state.slot_queues.contains_key(&slot) {
             return None;
         }
         let inputs = &mut Inputs::new();
@@ -396,6 +417,7 @@ impl Writer {
         );
         self.context.rows.publish_batch(number, batch.list_positions(), batch.get_replay_bytes());
         state.expiry_dependencies.remove_batches(number);
+        state.horizon.remove_batches(number);
         state.queued_clear_batch.take_if(|batch| *batch <= number);
         drop(state);
         self.context.progress.set_visible(number);

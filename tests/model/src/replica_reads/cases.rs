@@ -66,7 +66,7 @@ pub fn list_cases() -> Vec<Case> {
             &[],
         ),
     ];
-    let mut cases = Vec::new();
+    let mut cases = super::horizon::list_cases();
     for (name, model, defects) in models {
         let name = format!("replica reads: {name}");
         let case = Case::for_rules(&name, model);

@@ -5,6 +5,7 @@
 //! state, so one read at a time covers all histories. The manifest is an atomic register.
 
 mod cases;
+mod horizon;
 mod state;
 
 pub use self::cases::list_cases;

@@ -11,7 +11,7 @@ use tierkv_simulation::world::{OPERATOR_INDEX, World};
 use tierkv_store::{Fault, FaultRule, Method};
 use tokio::time::{Instant, sleep};
 
-use crate::stage::{SECOND, Stage, check_rule, create_parameters};
+use crate::stage::{SECOND, Stage, check_rule, check_rule_without_standbys, create_parameters};
 
 /// The replacement of node `index` has the peer address of this index plus `index`.
 const REPLACEMENT_OFFSET: usize = 10;
@@ -97,9 +97,8 @@ fn replaced_cluster_serves_no_stale_read_when_it_resumes() {
         old_processes.iter().for_each(|process| process.resume());
         stage.client.run_request(&old_owner, Request::new(0, Operation::Read)).await;
     }
-    for bug in ["no_registration_check", "no_presumption_delay"] {
-        check_rule(bug, create_presuming_parameters(), run);
-    }
+    check_rule("no_registration_check", create_presuming_parameters(), run);
+    check_rule_without_standbys("no_presumption_delay", create_presuming_parameters(), run);
 }
 
 /// The replacement of an isolated owner stops cleanly. That says nothing about the owner's process.
@@ -132,7 +131,7 @@ fn replaced_cluster_that_keeps_running_without_the_store_serves_no_stale_read() 
         stage.read_at(stage.owner).await;
     }
     for node_count in [1, 3] {
-        check_rule("presume_exit_by_default", create_parameters(node_count), run);
+        check_rule_without_standbys("presume_exit_by_default", create_parameters(node_count), run);
     }
 }
 

@@ -25,6 +25,8 @@ mod ports;
 mod prefix_drops;
 mod proxy;
 mod public_bugs;
+mod replica_expiry;
+mod replica_recovery;
 mod replicas;
 mod request_path;
 mod row_index;

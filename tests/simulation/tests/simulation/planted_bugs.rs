@@ -19,6 +19,8 @@ const MAX_SEED_COUNT: u64 = 3000;
 fn check_detection(bug: &'static str, expected_check: Check, fault_kinds: &[FaultKind]) {
     let has_ingests = bug.contains("ingest") || bug.contains("barrier");
     let needs_ssd_reads = bug.starts_with("unconfirmed_");
+    // The end of a term would stop the former owner's commits too.
+    let is_hidden_by_terms = bug == "no_revocation";
     let run = |seed, bug| {
         let (fault_kinds, epilogue) = (fault_kinds.to_vec(), Epilogue::None);
         let mut parameters =
@@ -26,6 +28,7 @@ fn check_detection(bug: &'static str, expected_check: Check, fault_kinds: &[Faul
         if needs_ssd_reads {
             parameters = configure_ssd_reads(Parameters { node_count: 4, ..parameters });
         }
+        parameters.node.cluster.standby_interval.take_if(|_| is_hidden_by_terms);
         run_scenario(seed, parameters, bug, run_random_scenario)
     };
     let is_detected = |seed: &u64| {

@@ -15,13 +15,15 @@ const REQUIRED_PROBES: &str = "
     engine.replica_rows_replaced engine.replica_reset engine.feed_overflow
     simulation.replica_read simulation.replica_read_without_owner engine.replica_published_by_marks
     engine.read_waits_for_exposed_write engine.replica_expiry_refused engine.mark_unconfirmed
-    engine.replica_read_from_disk";
+    engine.replica_read_from_disk simulation.replica_read_of_collection engine.write_waits_for_horizon
+    engine.replica_passed_horizon";
 
 #[test]
 fn seeds_pass_with_replicas_and_reach_their_rare_paths() {
     let mut missing_probes = BTreeSet::from_iter(REQUIRED_PROBES.split_whitespace());
     for seed in 0..90 {
         let parameters = match (seed % 3, Parameters::draw(seed).with_replicas()) {
+            (0, parameters) if seed % 2 == 0 => parameters.with_scripts(),
             (0, parameters) => parameters.with_collections(),
             (1, parameters) => parameters.with_erase_blocks(seed),
             (_, parameters) => parameters,

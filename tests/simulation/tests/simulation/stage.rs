@@ -73,6 +73,17 @@ pub fn check_rule<F: Future<Output = ()> + Send + 'static>(
     println!("{bug}: {}", failure.unwrap_or_else(|| panic!("the scenario does not detect {bug}")));
 }
 
+/// Like [`check_rule`] for a bug that a standby hides, as the wait for the end of its term does.
+pub fn check_rule_without_standbys<F: Future<Output = ()> + Send + 'static>(
+    bug: &'static str,
+    mut parameters: Parameters,
+    scenario: fn(Arc<World>) -> F,
+) {
+    check_scenario(parameters.clone(), scenario);
+    parameters.node.cluster.standby_interval = None;
+    check_rule(bug, parameters, scenario);
+}
+
 pub fn create_rule(fault: Fault, method: Method, key_contains: &str) -> FaultRule {
     FaultRule::new(fault).with_method(method).with_key(key_contains)
 }

@@ -16,7 +16,6 @@ use crate::stage::{
     SECOND, Stage, check_rule, check_scenario, create_parameters, create_rule, expect_success,
 };
 
-/// A standby's subscription causes a flush, which adds swaps and leaves a successor without the row.
 fn create_parameters_without_standbys(node_count: usize) -> Parameters {
     let mut parameters = create_parameters(node_count);
     parameters.node.cluster.standby_interval = None;
@@ -54,7 +53,12 @@ fn second_claimant_revokes_the_owner() {
 fn slow_head_read_does_not_undo_a_revocation() {
     async fn run(world: Arc<World>) {
         let mut stage = Stage::start(world.clone()).await;
-        let (witness, manifest_reply_delay) = (stage.others[0], 4 * SECOND);
+        // The standby will be the successor.
+        let lacks_replica = |index: &&usize| {
+            world.get_process(**index).get_node().unwrap().engine.get_replica(0).is_none()
+        };
+        let (witness, manifest_reply_delay) =
+            (*stage.others.iter().find(lacks_replica).unwrap(), 4 * SECOND);
         let faults = LinkFaults { manifest_reply_delay, ..LinkFaults::default() };
         *world.machines[witness].link.faults.lock() = faults;
         world.kill_node(witness);
@@ -65,7 +69,14 @@ fn slow_head_read_does_not_undo_a_revocation() {
         world.kill_node(stage.owner);
         world.start_node(stage.owner);
         // Now the last GET of the head read has applied: the fourth, because of that activation.
-        sleep(3 * manifest_reply_delay + SECOND / 5).await;
+        // The swaps of a standby's flush and term can add up to two more.
+        let has_standbys = world.parameters.node.cluster.standby_interval.is_some();
+        let earlier_get_count = if has_standbys { stage.client.random.draw(3..6) } else { 3 };
+        sleep(earlier_get_count * manifest_reply_delay + SECOND / 5).await;
+        if has_standbys {
+            // That flush has left the restarted owner without the row.
+            stage.read_at(stage.owner).await;
+        }
         stage.suspend_owner();
         let successor = stage.wait_for_successor().await;
         let Some(successor) = successor.filter(|index| *index != witness) else { return };
@@ -81,6 +92,7 @@ fn slow_head_read_does_not_undo_a_revocation() {
         }
     }
     check_rule("head_read_overwrites_epoch", create_parameters_without_standbys(3), run);
+    check_rule("head_read_overwrites_epoch", create_parameters(3), run);
 }
 
 /// A claimant's activation is published, and its reply arrives after the next takeover. The next
@@ -89,6 +101,10 @@ fn slow_head_read_does_not_undo_a_revocation() {
 fn late_activation_reply_does_not_undo_a_revocation() {
     async fn run(world: Arc<World>) {
         let mut stage = Stage::start(world.clone()).await;
+        // The claimant will lack the store, so the row must follow the flush of a standby's subscription.
+        sleep(2 * SECOND).await;
+        stage.write_at(stage.owner).await;
+        sleep(2 * SECOND).await;
         world.kill_node(stage.owner);
         let claimant = pause_claimant(&stage).await;
         let process = world.get_process(claimant);
@@ -118,8 +134,10 @@ fn late_activation_reply_does_not_undo_a_revocation() {
         }
     }
     // Of four nodes only half remain, so a challenge delays the second claim (P3).
-    check_scenario(create_parameters_without_standbys(4), run);
-    check_rule("stateless_consent", create_parameters_without_standbys(5), run);
+    for create_parameters in [create_parameters_without_standbys, create_parameters] {
+        check_scenario(create_parameters(4), run);
+        check_rule("stateless_consent", create_parameters(5), run);
+    }
 }
 
 /// A node takes a namespace over between two commands of one pipeline.

@@ -11,6 +11,7 @@ use tierkv_simulation::parameters::{ClockMode, Parameters, parse_node_index};
 use tierkv_simulation::replica_reads::{read_from_replica, read_key_from_replica};
 use tierkv_simulation::request::Request;
 use tierkv_simulation::resp::Reply;
+use tierkv_simulation::tools::Tool;
 use tierkv_simulation::world::World;
 use tierkv_simulation::{Report, run_scenario};
 use tierkv_store::Fault;
@@ -25,7 +26,7 @@ fn find_replica(world: &World) -> Option<usize> {
 }
 
 /// Returns whether the replica answered.
-async fn read_at_replica(world: &World) -> bool {
+pub async fn read_at_replica(world: &World) -> bool {
     read_key_from_replica(world, 0).await.map(|event| world.history.lock().push(event)).is_some()
 }
 
@@ -104,7 +105,7 @@ fn run_seed(seed: u64, bug: Option<&'static str>) -> Report {
 #[test]
 fn replica_reads_are_linearizable_between_random_cuts() {
     let mut read_count = 0;
-    for seed in 0..120 {
+    for seed in 0..160 {
         let report = run_seed(seed, None);
         expect_success(seed, &report);
         read_count += report.probe_counts.get("simulation.replica_read").unwrap_or(&0);
@@ -141,7 +142,7 @@ define_tests! {
 }
 
 /// Returns an idle cluster with an open term, and the index of its replica.
-async fn start_term(world: &Arc<World>) -> (Stage, usize) {
+pub async fn start_term(world: &Arc<World>) -> (Stage, usize) {
     let stage = Stage::start(world.clone()).await;
     world.wait_until("a term", || find_replica(world).is_some()).await;
     sleep(2 * SECOND).await;
@@ -215,11 +216,7 @@ fn replica_that_missed_an_ingest_never_returns_the_replaced_row() {
         let request = ingest.build_run(begun.unwrap().0, &["row".into()]).await.unwrap();
         stage.partition(&[stage.owner], &[replica]);
         assert!(ingest.commit_ingest(0, 0, request).await);
-        assert!(
-            read_from_replica(&world, vec!["row".into()])
-                .await
-                .is_none_or(|reply| reply == expected)
-        );
+        assert!(read_from_replica(&world, "GET row").await.is_none_or(|reply| reply == expected));
         world.kill_node(stage.owner);
         assert_eq!(stage.wait_for_successor().await, Some(replica));
         let replies =
@@ -266,4 +263,40 @@ fn two_zones_get_no_term_and_the_status_says_why() {
         assert_eq!(status.unprotected_reason, Some("the loss of one zone would stop writes"));
     });
     expect_success(1, &report);
+}
+
+/// The replica has the row in RAM, and misses the drop.
+#[test]
+fn replica_that_missed_a_drop_never_returns_the_dropped_row() {
+    async fn run(world: Arc<World>) {
+        let (mut stage, replica) = start_term(&world).await;
+        stage.client.send_commands(&world.get_process(stage.owner), &["SET t:row 1".into()]).await;
+        assert_eq!(read_from_replica(&world, "GET t:row").await, Some(Reply::Text("1".into())));
+        if stage.client.random.draw_flag(0.5) {
+            stage.partition(&[stage.owner], &[replica]);
+        }
+        let tool = Tool::new(&world);
+        tool.admin.drop_prefix(&tool, b"t:").await.unwrap();
+        let reply = read_from_replica(&world, "GET t:row").await;
+        assert!(reply.is_none_or(|reply| reply == Reply::Null));
+        world.network.heal();
+        sleep(3 * SECOND).await;
+        assert_eq!(read_from_replica(&world, "GET t:row").await, Some(Reply::Null));
+    }
+    check_rule("ingest_keeps_term", create_parameters(4).with_replicas(), run);
+}
+
+/// The replica is one of three witnesses. It keeps a second one, and the owner keeps the third.
+#[test]
+fn owner_commits_without_a_replica_and_one_other_witness() {
+    async fn run(world: Arc<World>) {
+        let (mut stage, replica) = start_term(&world).await;
+        let [kept, lost] = list_other_witnesses(&world, replica)[..] else { panic!("two remain") };
+        stage.write_keys([0]).await;
+        stage.partition(&[stage.owner], &[replica, lost]);
+        assert!(stage.write_at(stage.owner).await);
+        stage.partition(&[kept], &[replica]);
+        read_at_replica(&world).await;
+    }
+    check_rule("replica_counts_its_own_mark", create_parameters(4).with_replicas(), run);
 }

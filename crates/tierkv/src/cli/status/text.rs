@@ -1,5 +1,6 @@
 //! The readable form of a status report.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use serde_json::Value;
@@ -48,6 +49,27 @@ fn format_namespace(entry: &Value) -> [String; 9] {
         format_value(&statistics["damaged_range_count"]),
         statistics["erasure_lag_ms"].as_u64().map_or("-".into(), format_age),
     ]
+}
+
+/// Counts the namespaces whose replica can answer reads, and the others by their reason.
+fn describe_protection(namespaces: &[Value]) -> String {
+    let (mut protected_count, mut counts_by_reason) = (0, BTreeMap::<_, usize>::new());
+    for entry in namespaces.iter().filter(|entry| entry["state"] == "serving") {
+        match entry.get("unprotected_reason").map(Value::as_str) {
+            Some(None) => protected_count += 1,
+            reason => {
+                *counts_by_reason
+                    .entry(reason.flatten().unwrap_or("the owner runs 0.2.0"))
+                    .or_default() += 1
+            }
+        }
+    }
+    let exceptions =
+        counts_by_reason.iter().map(|(reason, count)| format!(" Not {count}: {reason}."));
+    format!(
+        "Namespaces whose reads continue without their owner: {protected_count}.{}",
+        String::from_iter(exceptions)
+    )
 }
 
 impl fmt::Display for Report {
@@ -102,6 +124,7 @@ impl fmt::Display for Report {
                 self.nodes.iter().map(|node| &node.statistics["tiers"]["warm_standby_namespaces"]);
             let warm_count: u64 = counts.filter_map(Value::as_u64).sum();
             writeln!(formatter, "Namespaces with a second copy of all hot rows: {warm_count}.")?;
+            writeln!(formatter, "{}", describe_protection(&self.namespaces))?;
         }
         let put_rate: f64 = self.nodes.iter().map(|node| node.rates.store_puts_per_second).sum();
         let get_rate: f64 = self.nodes.iter().map(|node| node.rates.store_gets_per_second).sum();
@@ -120,5 +143,24 @@ impl fmt::Display for Report {
             },
             self.monthly_request_cost_dollars,
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn unprotected_namespaces_are_counted_by_reason() {
+        let protected = json!({"state": "serving", "unprotected_reason": null});
+        let unprotected =
+            json!({"state": "serving", "unprotected_reason": "no standby has a replica"});
+        let ownerless = json!({"state": "blocked", "unprotected_reason": null});
+        assert_eq!(
+            describe_protection(&[protected, unprotected.clone(), unprotected, ownerless]),
+            "Namespaces whose reads continue without their owner: 1. Not 2: no standby has a replica."
+        );
     }
 }
