@@ -11,19 +11,24 @@ use parquet::basic::Compression;
 use parquet::file::metadata::KeyValue;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use tierkv_cache::{DiskCache, MetadataCache};
-use tierkv_engine::{EngineConfig, LogReader, read_cluster_record, retry_read};
+use tierkv_engine::{EngineConfig, LogReader, read_cluster_record, read_head, retry_read};
 use tierkv_format::ledger::LedgerKey;
 use tierkv_format::{ClusterRecord, NamespaceId, Record};
 use tierkv_runtime::{Env, MemoryPool, TaskClass};
 use tierkv_store::{Priority, Store};
 use tierkv_tree::{TreeConfig, TreeContext};
+use tokio::sync::Semaphore;
 
 use crate::export_manifest::{ExportManifest, ExportedFile};
 use crate::export_output::{ExportOutput, FILE_PREFIX, OutputFile};
 use crate::export_scan::{NamespaceScan, ScanState};
 use crate::snapshot_file::{COLLECTIONS_VERSION, VERSION, VERSION_KEY, encode_records};
 
-const NAMESPACE_CONCURRENCY: usize = 8;
+/// A namespace takes one permit for each [`PERMIT_BYTES`] of its records, up to [`MAX_PERMIT_COUNT`].
+/// Small ones mostly wait for round trips, and large ones hold a row group in memory.
+const TOTAL_PERMIT_COUNT: usize = 128;
+const MAX_PERMIT_COUNT: u64 = 16;
+const PERMIT_BYTES: u64 = 4 << 20;
 const DATE_RESOLUTION: Duration = Duration::from_secs(1);
 const ROW_GROUP_BYTES: usize = 64 << 20;
 
@@ -76,20 +81,20 @@ pub async fn export_cluster(
         TreeConfig::default(),
     );
     let reader = Arc::new(LogReader::for_many_namespaces(&context.store, Priority::Commit));
-    let output = Arc::new(output);
+    let (output, permits) = (Arc::new(output), Arc::new(Semaphore::new(TOTAL_PERMIT_COUNT)));
     let start_export = |namespace| {
-        let (context, reader, output, options) =
-            (context.clone(), reader.clone(), output.clone(), options.clone());
+        let (context, reader, output, options, permits) =
+            (context.clone(), reader.clone(), output.clone(), options.clone(), permits.clone());
         env.spawn(TaskClass::Background, async move {
             let directory = output.get_temporary_directory();
             let scan = NamespaceScan { context, reader, namespace, directory, options, ledger_key };
-            export_namespace(&scan, &output)
+            export_namespace(&scan, &output, &permits)
                 .await
                 .with_context(|| format!("cannot export namespace {namespace}"))
         })
     };
     let mut exports =
-        stream::iter(0..namespace_count).map(start_export).buffer_unordered(NAMESPACE_CONCURRENCY);
+        stream::iter(0..namespace_count).map(start_export).buffer_unordered(TOTAL_PERMIT_COUNT);
     let mut summary = ExportSummary::default();
     while let Some((files, state)) = exports.try_next().await? {
         summary.key_count += files.values().map(|file| file.row_count).sum::<u64>();
@@ -114,7 +119,13 @@ async fn read_source_time_ms(store: &Store) -> Result<u64> {
 async fn export_namespace(
     scan: &NamespaceScan,
     output: &ExportOutput,
+    permits: &Semaphore,
 ) -> Result<(BTreeMap<String, ExportedFile>, ScanState)> {
+    let head = retry_read(|| read_head(&scan.context.store, scan.namespace)).await?;
+    let parts = head.manifest.tree.runs.iter().flat_map(|run| &run.parts);
+    let permit_count = parts.map(|part| part.summary.record_bytes).sum::<u64>() / PERMIT_BYTES + 1;
+    drop(head);
+    let _permit = permits.acquire_many(permit_count.min(MAX_PERMIT_COUNT) as u32).await?;
     let mut writer = NamespaceWriter {
         output,
         namespace: scan.namespace,
