@@ -21,7 +21,12 @@ fn main() -> ExitCode {
         }
         Some(usage) if !usage.use_stderr() => usage.exit(),
         Some(usage) => (cli::summarize_error(usage), 2),
-        None => (format!("{error:#}").replace(char::is_control, " "), 1),
+        None => {
+            // An error of the Redis client has the same text as its source.
+            let mut causes = Vec::from_iter(error.chain().map(ToString::to_string));
+            causes.dedup();
+            (causes.join(": ").replace(char::is_control, " "), 1)
+        }
     };
     // A reader such as `head` that closes the pipe has seen all that it needs.
     if error

@@ -73,8 +73,8 @@ impl ImportSummary {
     pub fn check_success(&self, max_dropped_percent: u8) -> Result<()> {
         ensure!(
             self.flushed_row_count == 0,
-            "a FLUSHALL or `tierkv drop` after the source time dropped {} rows; if the data is \
-             newer, pass its --source-time, or else --undo-flushall",
+            "a FLUSHALL after the source time, or such a `tierkv drop`, removed {} rows; if the data \
+             is newer, pass its --source-time, or else --undo-flushall",
             self.flushed_row_count
         );
         ensure!(
