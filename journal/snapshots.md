@@ -28,14 +28,34 @@ The costs come from a model of the merge policy, at 300 TB and 60,000 writes/s o
 | PUTs | 4,827, 4,855, 4,818 | 5,118, 5,162, 5,118 |
 | GETs | 7,720, 1,513, 1,744 | 1,699, 2,200, 1,765 |
 
-The host was contended in two runs with the schedule, and the first run without it has four times the GETs. The one undisturbed run is 2% and 10% above the other two. That is weak evidence, and needs a repetition.
-The schedule is on, because it added no measurable compaction or SSD writes, and 6% more PUTs. By count, an idle namespace makes two swaps for a snapshot, and up to two for its expiry.
+The host was contended in two runs with the schedule, and the first run without it has four times the GETs. The one undisturbed run is 2% and 10% above the other two.
+The schedule is off, because that does not show a cost below 10%. The run ends before the steady state, in which the model has 44% more compaction, and it has no trims or shortened TTLs, which add entries while a snapshot exists.
+
+## Telling an overwrite from an expiry
+
+Two states and the deletes do not say why a field is gone: a replaced hash, a trim and an elapsed TTL look alike. The first restore treated a value of the same type as trimmed, and one of another type as overwritten.
+A drill on real processes showed both errors: it removed a key after `RENAME` or `SUNIONSTORE` had replaced it, and revived an expired field after a `SET`. These options were argued, not measured:
+
+| Option | Outcome |
+|---|---|
+| Leave every key that lacks an element | It could not undo a replaced hash, which is the usual bad import |
+| Record replacements | An ingest has no write path, and a trim before a replacement would return |
+| Record each expiry | A blind `SET` never reads the version that has expired |
+| Record the expiry time of a shortened TTL | An entry is written blindly, so a later one replaces the time that has elapsed |
+| Record trims, moves, and shortened TTLs by class (K7) | Chosen. Renewals and plain writes add nothing, nor does anything without a snapshot |
+
+Undoing a move at its source was rejected: after `RENAME a b` and `ERASE b`, the erased value would return as `a`. So the destination stays. An entry cannot name all sources, so the rule is by slot, which also covers chains of moves.
+
+Writes without a change could always store their record, but each repeated `SADD` would then wait for a commit. They do so only while an import or a restore is open, and are otherwise remembered in RAM (I7).
+The first fix listed commands in the evaluator, which single commands bypass, and missed the time before the barrier and the import without `--bulk`. The rule is now where a command skips its store.
 
 ## Wrong guesses
 
 - The prototype's restore used the head's last batch, so the ledger exempted every later delete, and all 1,500 deleted rows returned. The owner now takes the batch from its own barrier (K6).
-- It also revived 500 keys that a later `EXPIRE` had ended, because an expiry has no ledger entry (K7). The price is that a restore cannot undo the replacement of a whole hash without `--include-absent`.
+- It also revived 500 keys that a later `EXPIRE` had ended, because an expiry has no ledger entry (K8).
 - The first design removed the later snapshots when an ingest committed, so a long import would have destroyed each snapshot taken beside it. A barrier now excludes the ingested runs (K3).
 - Filtering rows as an import does would remove a member that was deleted and added again, although both states have it. A restore keeps the current state of such data, and the owner checks that.
 - A drill found that the summary counted rows as restored that a concurrent write had hidden, that an `SADD` without effect was lost, and that an export missed an `ERASE` in a log before a `FLUSHALL`.
+- Counting concurrent writes by a second comparison missed a concurrent delete. The restore now compares digests of its records. With 2,000 damaged hashes under live increments, it listed 795 as concurrent, of which 707 were still damaged; the others were written just after the commit.
+- A restore returned rows that were dropped before its snapshot, because a batch lookup accepted every requested key in a block. The drill found that only with drops and restores on the same keys, which the simulation now has too.
 - A drop cannot be an ingest of tombstones: that takes time in proportion to the table, and a concurrent `HSET` would keep its whole row. So writes wait for one flush (J1).

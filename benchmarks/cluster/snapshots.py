@@ -20,7 +20,7 @@ def run_tool(cluster: Deployment, *arguments: str) -> str:
     start_time = time.monotonic()
     result = subprocess.run(command, env=ENVIRONMENT, text=True, capture_output=True, check=False)
     # The generator deletes keys and writes them again, which a restore reports.
-    assert result.returncode == 0 or "keep a value" in result.stderr, result.stderr
+    assert result.returncode == 0 or "are not restored" in result.stderr, result.stderr
     first_line = result.stdout.splitlines()[0]
     print(f"{arguments[0]}: {time.monotonic() - start_time:.1f} s: {first_line}")
     return first_line

@@ -4,8 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tierkv_format::edit::Editor;
+use tierkv_format::hash::{HashEntry, HashView};
+use tierkv_format::ledger::find_ttl_class;
 use tierkv_format::paged::{PagedValue, ValueUpdate};
 use tierkv_format::record::RecordPatch;
+use tierkv_format::restore_entry::RestoreEntry;
 use tierkv_format::{Expiry, Key, Record, RecordKind, RecordRef};
 
 use crate::arguments::Arguments;
@@ -84,9 +87,55 @@ pub trait Keyspace {
     /// Tells the deletion ledger, if there is one, that the client deleted a field or member,
     /// present or not.
     fn record_field_deletion(&mut self, _key: &[u8], _field: &[u8]) {}
+
+    /// Returns whether a snapshot may hold the current data, so that a restore needs its entries.
+    fn has_snapshot(&self) -> bool {
+        false
+    }
+
+    /// Tells a restore how the command ends data of `element`, or else of `key`, without deleting it.
+    fn add_restore_entry(&mut self, _key: &[u8], _element: Option<&[u8]>, _entry: RestoreEntry) {}
 }
 
 impl dyn Keyspace + '_ {
+    /// Call it when the expiry time of the existing `field`, or else of `key`, changes.
+    #[inline]
+    pub(crate) fn record_expiry_change(
+        &mut self,
+        key: &[u8],
+        field: Option<&[u8]>,
+        old_ms: Option<u64>,
+        new_ms: Option<u64>,
+    ) {
+        if let Some(new_ms) = new_ms.filter(|new_ms| old_ms.is_none_or(|old_ms| *new_ms < old_ms))
+            && let Some(ttl_class) = find_ttl_class(new_ms.saturating_sub(self.get_time_ms()))
+        {
+            self.add_restore_entry(key, field, RestoreEntry::ShorterTtl(ttl_class));
+        }
+    }
+
+    /// Is [`Self::record_expiry_change`] for the `new_entries` that replace fields of `old`.
+    pub(crate) fn record_field_expiries<'a>(
+        &mut self,
+        key: &[u8],
+        old: HashView<'_>,
+        new_entries: impl IntoIterator<Item = HashEntry<'a>>,
+    ) -> Result<(), CommandError> {
+        if self.has_snapshot() {
+            for new in new_entries.into_iter().filter(|entry| entry.expiry_ms.is_some()) {
+                if let Some(old) = old.get_entry(new.field)? {
+                    self.record_expiry_change(key, Some(new.field), old.expiry_ms, new.expiry_ms);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn record_move(&mut self, source_key: &[u8], destination_key: &[u8]) {
+        self.add_restore_entry(source_key, None, RestoreEntry::MoveSource);
+        self.add_restore_entry(destination_key, None, RestoreEntry::MoveDestination);
+    }
+
     /// Replaces the key with the value of `source`, whose pages it shares.
     pub fn put_copy(&mut self, key: &[u8], expiry: Expiry, source: RecordRef<'_>) {
         match source.get_paged_value() {

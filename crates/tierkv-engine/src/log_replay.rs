@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use tierkv_format::key::is_request;
 use tierkv_format::segment::{LogMetadata, PositionDigest};
 use tierkv_format::{LogEntry, Manifest, NamespaceId, Record, SegmentKind, decode_segment};
+use tierkv_runtime::instrument::is_bug_planted;
 use tierkv_store::{Priority, Store};
 use tierkv_tree::{LogContent, ProvisionalRun};
 
@@ -106,8 +108,9 @@ pub(crate) async fn read_logged_records(
     let mut logs = reader.read_logs(namespace, &manifest.logs).await?;
     for log in &mut logs {
         let is_cleared = Some(log.entry.batch) <= manifest.tree.cleared_through_batch;
+        let keeps_entries = !is_bug_planted("reader_skips_cleared_logs");
         log.records
-            .retain(|record| !is_cleared || tierkv_format::key::is_request(record.get_position()));
+            .retain(|record| !is_cleared || (keeps_entries && is_request(record.get_position())));
     }
     if let Some(log) = logs.iter().find(|log| !log.damaged.is_empty()) {
         let object = log.entry.segment.id.get_object_key(namespace, SegmentKind::Log);

@@ -1,6 +1,7 @@
 //! What the commits of a namespace have made durable.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -37,6 +38,8 @@ pub(crate) struct PublishedState {
     sequence: AtomicU64,
     /// The features that both manifest objects require.
     feature_bits: AtomicU64,
+    has_snapshot: AtomicBool,
+    pending_snapshot_count: AtomicU64,
 }
 
 impl PublishedState {
@@ -46,6 +49,8 @@ impl PublishedState {
             clock_ms: head.manifest.clock_ms.into(),
             sequence: head.manifest.get_commit_sequence().into(),
             feature_bits: head.get_common_features().to_bits().into(),
+            has_snapshot: (!head.manifest.tree.barriers.is_empty()).into(),
+            pending_snapshot_count: 0.into(),
         }
     }
 
@@ -75,7 +80,23 @@ impl PublishedState {
     }
 
     pub fn set_swap(&self, published: Published) {
+        self.has_snapshot.store(!published.manifest.tree.barriers.is_empty(), SeqCst);
         self.swap.send_replace(published);
+    }
+
+    /// Returns whether a write that is evaluated now may follow the batch of a snapshot (K7).
+    #[inline]
+    pub fn may_have_snapshot(&self) -> bool {
+        self.pending_snapshot_count.load(SeqCst) > 0 || self.has_snapshot.load(SeqCst)
+    }
+
+    /// Runs `publish`, which flushes and adds a barrier. If it is cancelled, its swap may still apply,
+    /// so the snapshot stays pending.
+    pub async fn run_with_pending_snapshot<T>(&self, publish: impl Future<Output = T>) -> T {
+        self.pending_snapshot_count.fetch_add(1, SeqCst);
+        let result = publish.await;
+        self.pending_snapshot_count.fetch_sub(1, SeqCst);
+        result
     }
 
     #[inline]

@@ -139,29 +139,35 @@ impl StoredSnapshot {
         self.read_live_page(cursor, byte_limit, None).await
     }
 
-    /// Returns each key that has a record from `cursor` on, with a tombstone unless it is live.
-    pub async fn scan_with_tombstones(
+    /// Is [`Self::scan_in_background`] with tombstones and expired data.
+    pub async fn scan_stored(
         &self,
         cursor: Position,
         byte_limit: usize,
     ) -> Result<(Vec<Record>, Option<Position>), ReadError> {
-        let (mut records, next) = self.read_stored_page(cursor, byte_limit, None).await?;
-        for record in &mut records {
-            let live_record = get_live_record(record, self.now_ms)?.0;
-            *record = live_record.unwrap_or_else(|| Record::new_tombstone(record.get_key()));
-        }
-        Ok((records, next))
+        self.read_stored_page(cursor, byte_limit, None).await
     }
 
-    /// Is [`Tree::find_first_records`] for the live records.
-    pub async fn find_first_records(
+    /// Returns the time at which data counts as expired.
+    pub fn get_time_ms(&self) -> u64 {
+        self.now_ms
+    }
+
+    /// Returns what is live of a record from [`Self::scan_stored`].
+    pub fn get_live_record(&self, stored: &Record) -> Result<Option<Record>, ReadError> {
+        Ok(get_live_record(stored, self.now_ms)?.0)
+    }
+
+    /// Is [`Tree::find_first_records`] for the records that are live at `time_ms`.
+    pub(crate) async fn find_first_records(
         &self,
         keys: &[Key<'_>],
+        time_ms: u64,
     ) -> Result<Vec<Option<Record>>, ReadError> {
         let get_live = |(stored, key): (Option<Record>, &Key<'_>)| {
             let index = self.logged_records.binary_search_by(|record| record.get_key().cmp(key));
             let record = index.ok().map(|index| &self.logged_records[index]).or(stored.as_ref());
-            record.map_or(Ok(None), |record| Ok(get_live_record(record, self.now_ms)?.0))
+            record.map_or(Ok(None), |record| Ok(get_live_record(record, time_ms)?.0))
         };
         self.tree.find_first_records(keys).await?.into_iter().zip(keys).map(get_live).collect()
     }
@@ -173,8 +179,7 @@ impl StoredSnapshot {
         deadline: Option<Instant>,
     ) -> Result<(Vec<Record>, Option<Position>), ReadError> {
         let (records, next) = self.read_stored_page(cursor, byte_limit, deadline).await?;
-        let get_live =
-            |record| get_live_record(record, self.now_ms).map(|(record, _)| record).transpose();
+        let get_live = |record| self.get_live_record(record).transpose();
         Ok((records.iter().filter_map(get_live).collect::<Result<_, _>>()?, next))
     }
 

@@ -1,4 +1,4 @@
-//! Snapshots, as boundaries that no merge crosses. See `docs/design/protocol.md`, rules K1 to K7.
+//! Snapshots, as boundaries that no merge crosses. See `docs/design/protocol.md`, rules K1 to K8.
 
 use serde::Serialize;
 

@@ -4,7 +4,7 @@ use crate::collection::{CollectionView, Entry, decode_score};
 use crate::error::FormatError;
 use crate::hash::{HashEditor, HashEntry, HashView};
 use crate::paged::ValueUpdate;
-use crate::record::{Expiry, Record, RecordKind, RecordRef};
+use crate::record::{Expiry, MAX_VALUE_BYTES, Record, RecordKind, RecordRef};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Element<'a> {
@@ -38,11 +38,12 @@ pub fn list_elements(record: RecordRef<'_>) -> Result<Vec<Element<'_>>, FormatEr
 }
 
 /// Returns the hash or collection `record` with exactly `elements`, or a tombstone if there is none.
+/// Returns `None` if they exceed the size limit.
 pub fn replace_elements(
     record: RecordRef<'_>,
     elements: &[Element<'_>],
     key_ms: Option<u64>,
-) -> Result<Record, FormatError> {
+) -> Result<Option<Record>, FormatError> {
     let (key, kind) = (record.get_key(), record.get_kind());
     let value = if kind == RecordKind::Hash {
         let mut editor = HashEditor::new(HashView::default(), elements.len());
@@ -56,13 +57,12 @@ pub fn replace_elements(
         match CollectionView::from_record(record)?.replace_members(entries.collect()) {
             ValueUpdate::Encoded { bytes, .. } => Some((bytes, None)),
             ValueUpdate::Removed => None,
-            _ => return Err(FormatError::Malformed("collection size")),
+            _ => return Ok(None),
         }
     };
     Ok(match value {
-        Some((bytes, earliest_field_ms)) => {
-            Record::new(key, kind, Expiry { key_ms, earliest_field_ms }, &bytes)
-        }
-        None => Record::new_tombstone(key),
+        Some((bytes, earliest_field_ms)) => (bytes.len() <= MAX_VALUE_BYTES)
+            .then(|| Record::new(key, kind, Expiry { key_ms, earliest_field_ms }, &bytes)),
+        None => Some(Record::new_tombstone(key)),
     })
 }

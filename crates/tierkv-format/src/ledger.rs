@@ -15,6 +15,7 @@ use crate::history::Branch;
 use crate::key::{Key, Position, make_position};
 use crate::record::{Expiry, Record, RecordKind, RecordRef, Retention};
 use crate::request::compute_short_digest;
+use crate::restore_entry::RestoreEntry;
 
 /// The key of all ledger digests and erasure receipts. Its holder can test guessed keys.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -98,6 +99,11 @@ impl EntryKey {
         digest
     }
 
+    pub(crate) fn with_tag(mut self, tag: u8) -> Self {
+        self.bytes[16] = tag;
+        self
+    }
+
     pub fn view(&self) -> Key<'_> {
         Key { position: self.position, bytes: &self.bytes }
     }
@@ -150,11 +156,9 @@ impl LedgerKey {
 
     /// Returns the `Key`, `Erase` and `AnyField` keys. They share a position, and so a block.
     pub fn compute_row_keys(&self, key: Key<'_>) -> [EntryKey; 3] {
-        let mut entry_key = self.compute_entry_key(key, Deletion::Key);
-        [Deletion::Key, Deletion::Erase, Deletion::AnyField].map(|deletion| {
-            entry_key.bytes[16] = deletion.get_tag();
-            entry_key
-        })
+        let entry_key = self.compute_entry_key(key, Deletion::Key);
+        [Deletion::Key, Deletion::Erase, Deletion::AnyField]
+            .map(|deletion| entry_key.with_tag(deletion.get_tag()))
     }
 }
 
@@ -251,13 +255,14 @@ impl LedgerEntry {
         self.receipt_ms.is_some() && !self.is_unblocked
     }
 
-    /// Returns whether this is the entry of a write that no import needs.
-    pub fn is_obsolete_write(self, key: Key<'_>, retention: Retention) -> bool {
-        Deletion::Write.is_kind_of(key) && self.batch < retention.first_tracked_batch
+    /// Returns whether this is the entry of a write that no import or restore needs.
+    pub fn is_obsolete(self, key: Key<'_>, retention: Retention) -> bool {
+        (Deletion::Write.is_kind_of(key) && self.batch < retention.first_tracked_batch)
+            || (RestoreEntry::matches_key(key) && self.batch < retention.first_restorable_batch)
     }
 
     pub(crate) fn apply_retention(self, key: Key<'_>, retention: Retention) -> Option<Record> {
-        if self.is_obsolete_write(key, retention) {
+        if self.is_obsolete(key, retention) {
             return Some(Record::new_tombstone(key));
         } else if Deletion::Expiry.is_kind_of(key) {
             let end_ms = self.visible_ms?;

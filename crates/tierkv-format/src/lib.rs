@@ -27,6 +27,7 @@ pub mod paged;
 pub mod receipt;
 pub mod record;
 pub mod request;
+pub mod restore_entry;
 pub mod run_index;
 pub mod segment;
 pub mod stream;

@@ -133,6 +133,8 @@ pub struct Retention {
     pub erased_before_ms: u64,
     /// No import needs the ledger entries of the writes in earlier batches.
     pub first_tracked_batch: u64,
+    /// No restore undoes an earlier batch.
+    pub first_restorable_batch: u64,
 }
 
 /// A view of one well-formed record.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use tierkv_format::segment::Extent;
 use tierkv_format::{Key, Position, Record, SegmentInfo};
+use tierkv_runtime::instrument::is_bug_planted;
 
 use crate::error::ReadError;
 use crate::merge::{DamagePolicy, Merger, Status};
@@ -57,7 +58,12 @@ impl Tree {
             }
             let mut reads = stream::iter(reads).buffer_unordered(CONCURRENT_READ_COUNT);
             while let Some(found) = reads.try_next().await? {
-                for (index, record) in found {
+                // A block can also hold keys for which this run does not count, as after a drop.
+                let is_requested = |(index, _): &(usize, Record)| {
+                    indexes.binary_search(index).is_ok()
+                        || is_bug_planted("batch_lookup_ignores_drop")
+                };
+                for (index, record) in found.into_iter().filter(is_requested) {
                     byte_count += records[index].get_or_insert(record).get_length();
                 }
                 if byte_count > byte_limit && keys.len() > 1 {

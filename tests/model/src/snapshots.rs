@@ -1,4 +1,4 @@
-//! One key under barriers, merges, drops, erasure and a restore in place (K1 to K7).
+//! One key under barriers, merges, drops, erasure and a restore in place (K1 to K8).
 
 use crate::checker::{ENVIRONMENT, Protocol, Steps, find_first_violation};
 
@@ -18,6 +18,7 @@ pub enum Defect {
     RestoreIncludesHeadBatch,
     RestoreAddsAbsentKey,
     RestorePostponesExpiry,
+    RestoreIgnoresShorterTtl,
 }
 
 pub const DEFECTS: &[Defect] = {
@@ -32,6 +33,7 @@ pub const DEFECTS: &[Defect] = {
         RestoreIncludesHeadBatch,
         RestoreAddsAbsentKey,
         RestorePostponesExpiry,
+        RestoreIgnoresShorterTtl,
     ]
 };
 
@@ -90,6 +92,9 @@ pub struct State {
     has_ttl_elapsed: bool,
     /// The key has expired, and was not written since.
     is_expired: bool,
+    expired_value: Option<Batch>,
+    /// The last EXPIRE, from the ledger.
+    shortened_batch: Batch,
     violation: Option<&'static str>,
 }
 
@@ -131,7 +136,8 @@ impl Snapshots {
         let current = steps.state.read_live_run(Batch::MAX);
         if current.has_ttl {
             steps.add(ENVIRONMENT, "the TTL elapses", |state| {
-                (state.has_ttl_elapsed, state.is_expired) = (true, true)
+                (state.has_ttl_elapsed, state.is_expired) = (true, true);
+                state.expired_value = current.value;
             });
         }
         if steps.state.last_batch == MAX_BATCH {
@@ -139,7 +145,10 @@ impl Snapshots {
         }
         steps.add(OWNER, "runs SET", |state| state.write_record(Some(state.last_batch + 1), false));
         if current.value.is_some() && !steps.state.has_ttl_elapsed {
-            steps.add(OWNER, "runs EXPIRE", |state| state.write_record(current.value, true));
+            steps.add(OWNER, "runs EXPIRE", |state| {
+                state.write_record(current.value, true);
+                state.shortened_batch = state.last_batch;
+            });
         }
         steps.add(OWNER, "runs DEL", |state| {
             state.write_record(None, false);
@@ -226,7 +235,10 @@ impl Snapshots {
         }
         let is_withheld = (state.deleted_batch > barrier.batch
             && !self.has_defect(Defect::RestoreIncludesHeadBatch))
-            || (current.value.is_none() && !self.has_defect(Defect::RestoreAddsAbsentKey));
+            || (current.value.is_none() && !self.has_defect(Defect::RestoreAddsAbsentKey))
+            || (state.shortened_batch > barrier.batch
+                && current.value.is_some_and(|value| Some(value) != old.value)
+                && !self.has_defect(Defect::RestoreIgnoresShorterTtl));
         let has_ttl =
             old.has_ttl || (current.has_ttl && !self.has_defect(Defect::RestorePostponesExpiry));
         state.restore = match old.value {
@@ -296,6 +308,7 @@ impl Protocol for Snapshots {
         state.violation.or(find_first_violation([
             (value.is_some_and(|value| value < state.deleted_batch), "a deleted value returned"),
             (value.is_some() && state.is_expired, "an expired key returned"),
+            (value.is_some() && value == state.expired_value, "an expired value returned"),
             (state.barriers.iter().any(has_changed), "a snapshot changed"),
         ]))
     }

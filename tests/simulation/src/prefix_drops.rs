@@ -12,6 +12,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::client::Client;
 use crate::failure::Check;
+use crate::replica_reads::read_from_replica;
 use crate::resp::Reply;
 use crate::tools::Tool;
 use crate::world::World;
@@ -49,7 +50,13 @@ async fn check_counter(
         let (is_write, was_acknowledged) =
             (client.random.draw_flag(write_share), round.is_acknowledged.load(Relaxed));
         let command = format!("{} {key}", if is_write { "INCR" } else { "GET" });
-        let value = match client.send_command(tag, &command).await {
+        let reply =
+            match !is_write && client.world.parameters.has_replicas && client.random.draw_flag(0.5)
+            {
+                true => read_from_replica(&client.world, vec![key.clone()]).await,
+                false => client.send_command(tag, &command).await,
+            };
+        let value = match reply {
             Some(Reply::Integer(value)) => value - 1,
             Some(Reply::Text(text)) => text.parse().expect("the value is a number"),
             Some(Reply::Null) => 0,

@@ -22,7 +22,7 @@ use crate::world::World;
 const TOOL_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The commands before and after the snapshot, a command during the restore, and a read. Then come the
-/// key's content in the snapshot, before the restore, and after it.
+/// key's content in the snapshot, before the restore, and after it. The key is the first argument, or `$`.
 const CASES: &[[&str; 7]] = &[
     ["SET 1", "", "", "GET", "1", "1", "1"],
     ["SET 1", "SET 2", "", "GET", "1", "2", "1"],
@@ -53,7 +53,25 @@ const CASES: &[[&str; 7]] = &[
         "c 4 d 5",
         "c 3",
     ],
+    ["SET 1", "PEXPIRE 1; SET 2", "", "GET", "1", "2", "2"],
+    ["HSET a 1 b 1", "HPEXPIRE 1 FIELDS 1 b; SET 2", "", "HGETALL", "a 1 b 1", "", "a 1"],
+    [
+        "HSET a 1 b 1",
+        "HPEXPIRE 1 FIELDS 1 b; HSET a 2 b 2",
+        "",
+        "HGETALL",
+        "a 1 b 1",
+        "a 2 b 2",
+        "a 1 b 2",
+    ],
+    ["HSET a 1", "HSET $x b 2; COPY $x $ REPLACE", "", "HGETALL", "a 1", "b 2", "a 1"],
+    ["SADD a b", "SADD $x c; SUNIONSTORE $ $x", "", "SMISMEMBER a b c", "a b", "0 0 1", "1 1 0"],
+    ["RPUSH a b", "LTRIM 1 1; LSET 0 c", "", "LRANGE 0 -1", "a b", "c", "b"],
+    ["SET $x 1", "RENAME $x $", "", "GET", "", "1", "1"],
+    ["SADD $x a; SADD b", "SMOVE $x $ a", "", "SISMEMBER a", "b", "1", "1"],
     ["RPUSH a b c", "LPOP; LTRIM 1 -1; RPUSH d", "", "LRANGE 0 -1", "a b c", "c d", "c"],
+    // Its key is a prefix of no other, because it has the highest index.
+    ["SET 1; DROP", "SET 2", "", "GET", "", "2", ""],
 ];
 
 struct KeyClient {
@@ -85,7 +103,10 @@ impl KeyClient {
     /// Returns `None` if the outcome is unknown.
     async fn send_command(&mut self, command: &str) -> Option<Reply> {
         let (name, operands) = command.split_once(' ').unwrap_or((command, ""));
-        let command = format!("{name} {} {operands}", self.key);
+        let command = match command.contains('$') {
+            true => command.replace('$', &self.key),
+            false => format!("{name} {} {operands}", self.key),
+        };
         let mut reply = self.client.send_command(self.tag, command.trim()).await?;
         if reply.is_redirect() {
             reply = self.client.send_command(self.tag, command.trim()).await?;
@@ -95,7 +116,13 @@ impl KeyClient {
 
     async fn run_commands(mut self, column: usize) -> Option<Self> {
         for command in self.case[column].split_terminator("; ") {
-            self.send_command(command).await?;
+            if command == "DROP" {
+                let tool = Tool::new(&self.client.world);
+                let drop = tool.admin.drop_prefix(&tool, self.key.as_bytes());
+                timeout(TOOL_TIMEOUT, drop).await.ok()?.ok()?;
+            } else {
+                self.send_command(command).await?;
+            }
         }
         Some(self)
     }
@@ -135,7 +162,10 @@ pub async fn run_rounds(world: Arc<World>, stop: CancellationToken) {
 pub async fn run_round(world: &Arc<World>) -> bool {
     let (prefix, mut random) = (format!("s{}:", world.take_timestamp_us()), world.create_random());
     let has_exact_clocks = world.parameters.clock_mode == ClockMode::Exact;
-    let cases = CASES.iter().filter(|case| has_exact_clocks || !case[1].contains("PEXPIRE"));
+    // A drop flushes, which would hide a snapshot that does not.
+    let has_drop = random.draw_flag(0.5);
+    let cases = (CASES.iter().filter(|case| has_exact_clocks || !case[1].contains("PEXPIRE")))
+        .filter(|case| has_drop || !case[0].contains("DROP"));
     let clients = Vec::from_iter(cases.enumerate().map(|(index, case)| {
         let (mut client, tag) = (Client::new(world), random.draw(0..world.parameters.tag_count));
         client.timeout = Duration::from_secs(2);

@@ -1,7 +1,9 @@
-//! A restore in place: an ingest of the snapshot's version of each key that has changed since (K6, K7).
+//! A restore in place: an ingest of the snapshot's version of each key that has changed since (K6 to K8).
 
+mod history;
 mod namespace;
 mod row;
+mod summary;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
@@ -18,39 +20,23 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use self::namespace::RestoreJob;
-use self::row::RowChange;
+pub use self::summary::{KeyOutcome, RestoreSummary};
 use crate::Admin;
 use crate::owners::{CONCURRENT_STEP_COUNT, Owners, run_phase};
 use crate::snapshots::sum_changed_bytes;
 
 /// A namespace takes one permit for each [`PERMIT_BYTES`] of its changes, up to [`MAX_PERMIT_COUNT`].
 /// Small ones mostly wait for round trips, and large ones hold up to five segments in memory.
-const TOTAL_PERMIT_COUNT: usize = 32;
-const MAX_PERMIT_COUNT: u64 = 4;
-const PERMIT_BYTES: u64 = 8 << 20;
+const TOTAL_PERMIT_COUNT: usize = 128;
+const MAX_PERMIT_COUNT: u64 = 16;
+const PERMIT_BYTES: u64 = 2 << 20;
 const ABORT_TIMEOUT: Duration = Duration::from_secs(30);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum KeyOutcome {
-    /// It gets data of the snapshot.
-    Restored,
-    /// It has only data that the snapshot lacks.
-    Removed,
-    /// It, or a field or member, was deleted and stays so.
-    Deleted,
-    /// It, or a field or member, is absent without a recorded delete and stays so, or keeps a shorter TTL.
-    Absent,
-    /// It, or a field or member, was deleted and written again, and keeps that later value.
-    Rewritten,
-    /// It was written during the restore, and keeps all of its current data. This replaces an earlier outcome.
-    Concurrent,
-}
 
 #[derive(Clone, Default)]
 pub struct RestoreOptions {
     pub snapshot_id: u64,
     pub prefix: Vec<u8>,
-    /// Also restores data that is absent without a ledger entry, and the snapshot's TTLs.
+    /// Also undoes shorter TTLs, and restores the keys that are absent without a delete or a trim.
     pub includes_absent: bool,
     /// Ends an open bulk import.
     pub aborts_import: bool,
@@ -58,44 +44,8 @@ pub struct RestoreOptions {
     pub report_key: Option<fn(KeyOutcome, &[u8])>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct RestoreSummary {
-    key_counts: [u64; 6],
-}
-
-impl RestoreSummary {
-    pub fn get_key_count(&self, outcome: KeyOutcome) -> u64 {
-        self.key_counts[outcome as usize]
-    }
-
-    fn add_change(&mut self, key: &[u8], change: &RowChange, options: &RestoreOptions) {
-        let is_value = change.record.as_ref().map(|record| record.get_kind().is_value());
-        for (outcome, applies) in [
-            (KeyOutcome::Restored, is_value == Some(true)),
-            (KeyOutcome::Removed, is_value == Some(false)),
-            (KeyOutcome::Deleted, change.has_deleted_data),
-            (KeyOutcome::Absent, change.has_absent_data),
-            (KeyOutcome::Rewritten, change.has_rewritten_data),
-        ] {
-            self.key_counts[outcome as usize] += u64::from(applies);
-            if let Some(report_key) = options.report_key.filter(|_| applies) {
-                report_key(outcome, key);
-            }
-        }
-    }
-
-    fn move_key(&mut self, from: KeyOutcome, to: KeyOutcome) {
-        self.key_counts[from as usize] = self.key_counts[from as usize].saturating_sub(1);
-        self.key_counts[to as usize] += 1;
-    }
-
-    fn sum_counts(summaries: BTreeMap<NamespaceId, Self>) -> Self {
-        Self {
-            key_counts: std::array::from_fn(|index| {
-                summaries.values().map(|each| each.key_counts[index]).sum()
-            }),
-        }
-    }
+fn combine_summaries(summaries: BTreeMap<NamespaceId, RestoreSummary>) -> RestoreSummary {
+    summaries.into_values().fold(RestoreSummary::default(), RestoreSummary::combine)
 }
 
 /// The ingest ID of each namespace, and the time after which no upload may start.
@@ -113,16 +63,12 @@ impl Admin {
             (self.create_job(options, BTreeSet::new()), Semaphore::new(TOTAL_PERMIT_COUNT));
         let plan = async |namespace| {
             let _permit = permits.acquire_many(permit_counts[&namespace]).await?;
-            Ok(self
-                .env
-                .spawn(TaskClass::Background, job.clone().restore_namespace(namespace, None))
-                .await?
-                .summary)
+            self.env.spawn(TaskClass::Background, job.clone().plan_namespace(namespace)).await
         };
         let namespace_count = self.cluster_record.namespace_count;
         run_phase(namespace_count, TOTAL_PERMIT_COUNT, report_progress, plan)
             .await
-            .map(RestoreSummary::sum_counts)
+            .map(combine_summaries)
     }
 
     /// Undoes the writes between the snapshot and the tool's start. Each namespace commits by itself,
@@ -223,31 +169,25 @@ impl Admin {
         let (job, permits) =
             (self.create_job(options, early_writes), Semaphore::new(TOTAL_PERMIT_COUNT));
         let restore = async |namespace| {
-            let permit = permits.acquire_many(permit_counts[&namespace]).await?;
+            // A later verification would count the writes that follow the commit as concurrent.
+            let _permit = permits.acquire_many(permit_counts[&namespace]).await?;
             let target = IngestTarget { namespace, job_id, ingest_id: ingests[&namespace].0 };
             let build = self.env.spawn(
                 TaskClass::Background,
-                job.clone().restore_namespace(namespace, Some(target)),
+                job.clone().compare_namespace(namespace, Some(target)),
             );
             let comparison =
                 timeout_at(expiry_time, build).await.map_err(|_| IngestError::Closed)??;
-            drop(permit);
             let arguments = comparison.request.expect("the restore has a target").list_arguments();
             let (state, ..) = owners.send_step("COMMIT", namespace, arguments).await?;
             ensure!(state == "committed", "TIERKV INGEST COMMIT returned the state {state:?}");
             open_ingests.lock().expect("no thread panics").remove(&namespace);
-            let _permit = permits.acquire_many(permit_counts[&namespace]).await?;
             self.env
-                .spawn(
-                    TaskClass::Background,
-                    job.clone().count_concurrent_writes(namespace, comparison),
-                )
+                .spawn(TaskClass::Background, job.clone().verify_namespace(namespace, comparison))
                 .await
         };
         let report = |count| owners.report_progress("Restoring", count);
         let summaries = run_phase(namespace_count, CONCURRENT_STEP_COUNT, report, restore).await;
-        summaries
-            .map(RestoreSummary::sum_counts)
-            .context("the restore is incomplete; run the command again")
+        summaries.map(combine_summaries).context("the restore is incomplete; run the command again")
     }
 }

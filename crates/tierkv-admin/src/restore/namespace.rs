@@ -1,25 +1,26 @@
 //! Compares the changed keys of one namespace with a snapshot, and builds the run that restores them.
 
 use std::collections::BTreeSet;
+use std::hash::{DefaultHasher, Hasher};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use tierkv_engine::{
-    BarrierReader, CommitRequest, EngineError, IngestBuilder, IngestError, IngestTarget, LogReader,
-    ReadError, check_restorable, is_transient, retry_read,
+    BarrierReader, CommitRequest, IngestBuilder, IngestError, IngestTarget, LogReader, ReadError,
+    check_restorable, is_transient, retry_read,
 };
-use tierkv_format::element::list_elements;
-use tierkv_format::ledger::{Deletion, LedgerKey};
+use tierkv_format::ledger::LedgerKey;
 use tierkv_format::{ClusterRecord, NamespaceId, Position, Record};
-use tierkv_runtime::instrument::record_probe;
+use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_tree::TreeContext;
 
+use super::history::{list_move_slots, read_histories};
 use super::row::{RowChange, RowVersions};
 use super::{KeyOutcome, RestoreOptions, RestoreSummary};
 use crate::snapshots::sum_changed_bytes;
 
 const PAGE_BYTES: usize = 4 << 20;
-/// A page fails after this many consecutive manifests have named an unreadable object for it.
+/// A read fails after this many consecutive manifests have named an unreadable object for it.
 const MAX_MANIFEST_COUNT: usize = 8;
 
 /// What all namespaces of one restore share.
@@ -32,111 +33,88 @@ pub(super) struct RestoreJob {
     pub early_writes: BTreeSet<Position>,
 }
 
-/// The position of a comparison. It stays valid when merges replace the objects.
-struct Cursor {
-    /// The current records that are read, but not compared yet.
-    pending: Vec<Record>,
-    next: Option<Position>,
-}
-
+/// The run of one namespace, before its commit.
 #[derive(Default)]
 pub(super) struct Comparison {
-    pub summary: RestoreSummary,
-    /// Commits the changes, if there was a target.
+    summary: RestoreSummary,
     pub request: Option<CommitRequest>,
-    /// In position order.
-    changes: Vec<(Position, KeyOutcome)>,
+    /// The position and the digest of each record that the restore should leave, in position order.
+    /// `summary` does not count them yet.
+    expected_records: Vec<(Position, u64)>,
 }
 
-impl Comparison {
-    fn find_outcome(&self, position: Position) -> Option<KeyOutcome> {
-        Some(self.changes[self.changes.binary_search_by_key(&position, |change| change.0).ok()?].1)
-    }
+/// Reads the changes of one namespace, also when merges replace their objects (K5).
+struct ChangeReader<'a> {
+    job: &'a RestoreJob,
+    namespace: NamespaceId,
+    target: Option<IngestTarget>,
+    reader: Arc<BarrierReader>,
+    /// The slots in which data of the snapshot was moved. The first destination of a move loads them.
+    move_slots: Option<BTreeSet<u16>>,
+}
+
+fn compute_digest(record: &Record) -> u64 {
+    let (mut bytes, mut hasher) = (Vec::new(), DefaultHasher::new());
+    record.view().append_encoded(&mut bytes);
+    hasher.write(&bytes);
+    hasher.finish()
+}
+
+fn get_write_outcome(record: &Record) -> KeyOutcome {
+    if record.get_kind().is_value() { KeyOutcome::Restored } else { KeyOutcome::Removed }
 }
 
 impl RestoreJob {
-    /// Without a `target`, it only counts the changes.
-    pub async fn restore_namespace(
-        self: Arc<Self>,
-        namespace: NamespaceId,
-        target: Option<IngestTarget>,
-    ) -> Result<Comparison> {
-        self.compare_rows(namespace, target, None).await
-    }
-
-    /// Counts the changes of the committed `comparison` that concurrent writes have hidden.
-    pub async fn count_concurrent_writes(
-        self: Arc<Self>,
-        namespace: NamespaceId,
-        mut comparison: Comparison,
-    ) -> Result<RestoreSummary> {
-        if !comparison.changes.is_empty() {
-            for (position, _) in
-                self.compare_rows(namespace, None, Some(&comparison)).await?.changes
-            {
-                let outcome =
-                    comparison.find_outcome(position).expect("only its keys were compared");
-                comparison.summary.move_key(outcome, KeyOutcome::Concurrent);
-            }
+    fn count_key(&self, summary: &mut RestoreSummary, outcome: KeyOutcome, record: &Record) {
+        summary.add_keys(outcome, 1);
+        if let Some(report_key) = self.options.report_key {
+            report_key(outcome, record.get_key().bytes);
         }
-        Ok(comparison.summary)
     }
 
-    /// With `committed`, it compares only the keys that this has changed.
-    async fn compare_rows(
-        &self,
+    /// Counts the changes that a restore would make.
+    pub async fn plan_namespace(self: Arc<Self>, namespace: NamespaceId) -> Result<RestoreSummary> {
+        Ok(self.compare_namespace(namespace, None).await?.summary)
+    }
+
+    /// With a `target`, it uploads the changes. Otherwise it counts them.
+    pub async fn compare_namespace(
+        self: Arc<Self>,
         namespace: NamespaceId,
         target: Option<IngestTarget>,
-        committed: Option<&Comparison>,
     ) -> Result<Comparison> {
-        let mut reader = self.open_reader(namespace, target).await?;
-        let (barrier, mut builder) = (reader.barrier.clone(), None);
+        let mut changes = ChangeReader::open(&self, namespace, target).await?;
+        let (mut comparison, mut builder) = (Comparison::default(), None);
+        comparison.summary.has_dropped_keys = (changes.reader.list_later_drops())
+            .any(|each| each.prefix.starts_with(&self.options.prefix));
         if let Some(target) = target {
-            let run_bytes = sum_changed_bytes(&reader.manifest, &barrier);
-            builder = Some(
-                IngestBuilder::open(
-                    self.context.clone(),
-                    &self.cluster,
-                    self.ledger_key,
-                    target,
-                    run_bytes,
-                )
-                .await?,
-            );
+            let run_bytes = sum_changed_bytes(&changes.reader.manifest, &changes.reader.barrier);
+            let (context, key) = (self.context.clone(), self.ledger_key);
+            builder =
+                Some(IngestBuilder::open(context, &self.cluster, key, target, run_bytes).await?);
         }
-        let mut cursor = Cursor { pending: Vec::new(), next: Some(0) };
-        let (mut comparison, mut manifest_count) = (Comparison::default(), 1);
-        while cursor.next.is_some() || !cursor.pending.is_empty() {
-            let changes = match self.compare_next_rows(&reader, &mut cursor, committed).await {
-                Err(error) if !is_transient(&error) && manifest_count < MAX_MANIFEST_COUNT => {
-                    record_probe("admin.restore_rereads_head");
-                    (reader, manifest_count) =
-                        (self.open_reader(namespace, target).await?, manifest_count + 1);
-                    ensure!(reader.barrier.is_same_state(&barrier), IngestError::UnknownSnapshot);
-                    continue;
-                }
-                changes => changes?,
-            };
-            manifest_count = 1;
-            for (current, change) in cursor.pending.drain(..changes.len()).zip(changes) {
-                let key = current.get_key();
-                if committed.is_none() {
-                    comparison.summary.add_change(key.bytes, &change, &self.options);
-                }
-                let Some(record) = change.record else { continue };
-                let outcome = if record.get_kind().is_value() {
-                    KeyOutcome::Restored
-                } else {
-                    KeyOutcome::Removed
-                };
-                comparison.changes.push((key.position, outcome));
-                if let Some(report_key) = committed.and(self.options.report_key) {
-                    report_key(KeyOutcome::Concurrent, key.bytes);
-                }
-                if let Some(builder) =
-                    builder.as_mut().filter(|_| !self.early_writes.contains(&key.position))
-                {
-                    builder.add_restored_record(record.view()).await?;
+        let mut cursor = Some(0);
+        while let Some(position) = cursor {
+            let mut page;
+            (page, cursor) = changes.read_page(position).await?;
+            page.retain(|record| record.get_key().bytes.starts_with(&self.options.prefix));
+            while !page.is_empty() {
+                let row_changes = changes.compare_first_rows(&page).await?;
+                for (current, change) in page.drain(..row_changes.len()).zip(row_changes) {
+                    for outcome in change.outcomes {
+                        self.count_key(&mut comparison.summary, outcome, &current);
+                    }
+                    let Some(record) = change.record else { continue };
+                    let Some(builder) = &mut builder else {
+                        let outcome = get_write_outcome(&record);
+                        self.count_key(&mut comparison.summary, outcome, &record);
+                        continue;
+                    };
+                    let position = record.get_position();
+                    comparison.expected_records.push((position, compute_digest(&record)));
+                    if !self.early_writes.contains(&position) {
+                        builder.add_restored_record(record.view()).await?;
+                    }
                 }
             }
         }
@@ -146,11 +124,47 @@ impl RestoreJob {
         Ok(comparison)
     }
 
+    /// Counts a key of the committed `comparison` as restored only if it has the expected record (K8).
+    pub async fn verify_namespace(
+        self: Arc<Self>,
+        namespace: NamespaceId,
+        Comparison { mut summary, expected_records, .. }: Comparison,
+    ) -> Result<RestoreSummary> {
+        let Some((first_position, _)) = expected_records.first() else { return Ok(summary) };
+        let mut changes = ChangeReader::open(&self, namespace, None).await?;
+        let (mut cursor, mut remaining_count) = (Some(*first_position), expected_records.len());
+        while let Some(position) = cursor {
+            let page;
+            (page, cursor) = changes.read_page(position).await?;
+            for record in page {
+                let start = expected_records.partition_point(|each| each.0 < record.get_position());
+                let mut expected = (expected_records[start..].iter())
+                    .take_while(|each| each.0 == record.get_position())
+                    .peekable();
+                if expected.peek().is_some() {
+                    let digest = compute_digest(&record);
+                    let is_restored = expected.any(|each| each.1 == digest)
+                        || is_bug_planted("restore_counts_hidden_row");
+                    let outcome = if is_restored {
+                        get_write_outcome(&record)
+                    } else {
+                        KeyOutcome::Concurrent
+                    };
+                    self.count_key(&mut summary, outcome, &record);
+                    remaining_count = remaining_count.saturating_sub(1);
+                }
+            }
+        }
+        // A concurrent drop hides its keys from the scan.
+        summary.add_keys(KeyOutcome::Concurrent, remaining_count as u64);
+        Ok(summary)
+    }
+
     async fn open_reader(
         &self,
         namespace: NamespaceId,
         target: Option<IngestTarget>,
-    ) -> Result<BarrierReader> {
+    ) -> Result<Arc<BarrierReader>> {
         let (context, id) = (&self.context, self.options.snapshot_id);
         let reader = match target {
             Some(target) => {
@@ -167,67 +181,103 @@ impl RestoreJob {
         let is_dropped =
             reader.list_later_drops().any(|each| self.options.prefix.starts_with(&each.prefix));
         ensure!(!is_dropped, IngestError::SnapshotCleared);
-        Ok(reader)
+        Ok(Arc::new(reader))
     }
 
-    /// Returns the changes for the first records of `cursor.pending`, which it refills if it is empty.
-    async fn compare_next_rows(
-        &self,
-        reader: &BarrierReader,
-        cursor: &mut Cursor,
-        committed: Option<&Comparison>,
-    ) -> Result<Vec<RowChange>, EngineError> {
-        if let Some(position) = cursor.next.filter(|_| cursor.pending.is_empty()) {
-            let scan =
-                || async { Ok(reader.changes.scan_with_tombstones(position, PAGE_BYTES).await?) };
-            (cursor.pending, cursor.next) = retry_read(scan).await?;
-            cursor.pending.retain(|record| {
-                record.get_key().bytes.starts_with(&self.options.prefix)
-                    && committed
-                        .is_none_or(|each| each.find_outcome(record.get_position()).is_some())
-            });
-        }
-        retry_read(|| async { Ok(self.compare_first_rows(reader, &cursor.pending).await?) }).await
-    }
-
+    /// Returns the change of each of the first `stored` records, and whether it is the destination of a move.
     async fn compare_first_rows(
         &self,
-        reader: &BarrierReader,
-        current: &[Record],
-    ) -> Result<Vec<RowChange>, ReadError> {
-        let keys = Vec::from_iter(current.iter().map(Record::get_key));
-        let old = reader.snapshot.find_first_records(&keys).await?;
-        let row_keys = Vec::from_iter(
-            old.iter().map(|old| Some(self.ledger_key.compute_row_keys(old.as_ref()?.get_key()))),
-        );
-        let entry_keys = row_keys.iter().flatten().flatten().copied().collect();
-        let entries = reader.select_later_deletions(entry_keys).await?;
-        let (mut rows, mut fields) = (Vec::with_capacity(old.len()), Vec::new());
-        for (index, old) in old.iter().map(|old| old.as_ref().map(Record::view)).enumerate() {
-            let [is_deleted, is_erased, has_deleted_field] = row_keys[index]
-                .map_or([false; 3], |keys| keys.map(|key| entries.binary_search(&key).is_ok()));
-            for element in
-                old.filter(|_| has_deleted_field).map_or(Ok(Vec::new()), list_elements)?
-            {
-                let entry_key =
-                    self.ledger_key.compute_entry_key(keys[index], Deletion::Field(element.name));
-                fields.push((element.name, index, entry_key));
-            }
-            rows.push(RowVersions {
-                old,
-                current: current[index].view(),
-                is_deleted: is_deleted
-                    || is_erased
-                    || reader.list_later_drops().any(|each| each.matches_key(keys[index])),
-                deleted_names: Vec::new(),
+        reader: Arc<BarrierReader>,
+        stored: &[Record],
+    ) -> Result<Vec<(RowChange, bool)>, ReadError> {
+        let keys = Vec::from_iter(stored.iter().map(Record::get_key));
+        let old = reader.find_first_versions(&keys).await?;
+        let histories = read_histories(&reader, &self.ledger_key, &keys[..old.len()], &old).await?;
+        let mut changes = Vec::with_capacity(old.len());
+        for ((stored, old), history) in stored.iter().zip(&old).zip(&histories) {
+            let current = reader.changes.get_live_record(stored)?;
+            let versions = RowVersions {
+                key: stored.get_key(),
+                old: old.as_ref().map(Record::view),
+                current: current.as_ref().map(Record::view),
+                history,
+                now_ms: reader.changes.get_time_ms(),
                 includes_absent: self.options.includes_absent,
-            });
+            };
+            changes.push((versions.plan_change()?, history.is_move_destination));
         }
-        let entry_keys = fields.iter().map(|(.., entry_key)| *entry_key).collect();
-        let entries = reader.select_later_deletions(entry_keys).await?;
-        fields.retain(|(.., entry_key)| entries.binary_search(entry_key).is_ok());
-        fields.sort_unstable();
-        fields.into_iter().for_each(|(name, index, _)| rows[index].deleted_names.push(name));
-        Ok(rows.iter().map(RowVersions::plan_change).collect::<Result<_, _>>()?)
+        Ok(changes)
+    }
+}
+
+impl<'a> ChangeReader<'a> {
+    async fn open(
+        job: &'a RestoreJob,
+        namespace: NamespaceId,
+        target: Option<IngestTarget>,
+    ) -> Result<Self> {
+        let reader = job.open_reader(namespace, target).await?;
+        Ok(Self { job, namespace, target, reader, move_slots: None })
+    }
+
+    async fn run_read<T, F: Future<Output = Result<T, ReadError>>>(
+        &mut self,
+        read: impl Fn(Arc<BarrierReader>) -> F,
+    ) -> Result<T> {
+        let mut manifest_count = 1;
+        loop {
+            match retry_read(|| async { Ok(read(self.reader.clone()).await?) }).await {
+                Err(error) if !is_transient(&error) && manifest_count < MAX_MANIFEST_COUNT => {}
+                result => return Ok(result?),
+            }
+            record_probe("admin.restore_rereads_head");
+            let reader = self.job.open_reader(self.namespace, self.target).await?;
+            ensure!(
+                reader.barrier.is_same_state(&self.reader.barrier),
+                IngestError::UnknownSnapshot
+            );
+            (self.reader, manifest_count) = (reader, manifest_count + 1);
+        }
+    }
+
+    /// Returns the stored record of each changed key from `position` on, and the next position.
+    async fn read_page(&mut self, position: Position) -> Result<(Vec<Record>, Option<Position>)> {
+        self.run_read(
+            |reader| async move { reader.changes.scan_stored(position, PAGE_BYTES).await },
+        )
+        .await
+    }
+
+    async fn compare_first_rows(&mut self, stored: &[Record]) -> Result<Vec<RowChange>> {
+        let job = self.job;
+        let rows = self.run_read(|reader| job.compare_first_rows(reader, stored)).await?;
+        let mut changes = Vec::with_capacity(rows.len());
+        for ((change, is_move_destination), record) in rows.into_iter().zip(stored) {
+            // The source counts as deleted, so undoing the destination would lose the data.
+            let is_left = is_move_destination
+                && change.record.is_some()
+                && self.has_moved_data(record.get_key().get_slot()).await?;
+            changes.push(if is_left { RowChange::leave_key(KeyOutcome::Moved) } else { change });
+        }
+        Ok(changes)
+    }
+
+    /// Returns whether a key of the snapshot in `slot`, with any prefix, was the source of a move.
+    async fn has_moved_data(&mut self, slot: u16) -> Result<bool> {
+        if self.move_slots.is_none() {
+            let (mut slots, mut cursor, job) = (BTreeSet::new(), Some(0), self.job);
+            while let Some(position) = cursor {
+                let (page, next) = self.read_page(position).await?;
+                let keys = Vec::from_iter(page.iter().map(Record::get_key));
+                let list_slots = |reader: Arc<BarrierReader>| {
+                    let keys = keys.clone();
+                    async move { list_move_slots(&reader, &job.ledger_key, keys).await }
+                };
+                slots.extend(self.run_read(list_slots).await?);
+                cursor = next;
+            }
+            self.move_slots = Some(slots);
+        }
+        Ok(self.move_slots.as_ref().is_some_and(|slots| slots.contains(&slot)))
     }
 }

@@ -1,21 +1,23 @@
-//! Decides what a restore writes for one key (K6, K7).
+//! Decides what a restore writes for one key (K6 to K8).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tierkv_format::element::{Element, list_elements, replace_elements};
-use tierkv_format::{Expiry, FormatError, Record, RecordKind, RecordRef};
+use tierkv_format::{Expiry, FormatError, Key, Record, RecordKind, RecordRef};
 use tierkv_runtime::instrument::is_bug_planted;
 
+use super::KeyOutcome;
+use super::history::KeyHistory;
+
 pub(super) struct RowVersions<'a> {
-    /// The live version in the snapshot.
+    pub key: Key<'a>,
+    /// The version that was live at the snapshot. It may have expired since.
     pub old: Option<RecordRef<'a>>,
-    /// The live version below the ingest, or a tombstone.
-    pub current: RecordRef<'a>,
-    /// The ledger has a deletion of the key since the snapshot.
-    pub is_deleted: bool,
-    /// The same for these fields or members of `old`, which are sorted.
-    pub deleted_names: Vec<&'a [u8]>,
-    /// Lifts K7.
+    /// The live version below the ingest.
+    pub current: Option<RecordRef<'a>>,
+    pub history: &'a KeyHistory,
+    pub now_ms: u64,
+    /// Also restores absent keys, and undoes shorter TTLs.
     pub includes_absent: bool,
 }
 
@@ -23,12 +25,14 @@ pub(super) struct RowVersions<'a> {
 pub(super) struct RowChange {
     /// `None` leaves the key as it is.
     pub record: Option<Record>,
-    /// Data of the snapshot stays absent, because the ledger has its deletion.
-    pub has_deleted_data: bool,
-    /// Data of the snapshot stays absent, or expires earlier, because of K7.
-    pub has_absent_data: bool,
-    /// Data keeps a later value, because it was deleted before it was written again.
-    pub has_rewritten_data: bool,
+    /// The reasons why the result differs from the snapshot.
+    pub outcomes: BTreeSet<KeyOutcome>,
+}
+
+impl RowChange {
+    pub fn leave_key(outcome: KeyOutcome) -> Self {
+        Self { record: None, outcomes: [outcome].into() }
+    }
 }
 
 fn is_subsequence<'a>(mut part: impl Iterator<Item = Element<'a>>, whole: &[Element<'_>]) -> bool {
@@ -36,62 +40,94 @@ fn is_subsequence<'a>(mut part: impl Iterator<Item = Element<'a>>, whole: &[Elem
     part.all(|element| remainder.any(|other| *other == element))
 }
 
-impl<'a> RowVersions<'a> {
-    pub fn plan_change(&self) -> Result<RowChange, FormatError> {
-        let (mut change, is_present) = (RowChange::default(), self.current.get_kind().is_value());
-        match self.old {
-            None => {
-                change.record = is_present.then(|| Record::new_tombstone(self.current.get_key()))
-            }
-            Some(_) if self.is_deleted && !is_present => change.has_deleted_data = true,
-            Some(old) if self.is_deleted => {
-                change.has_rewritten_data = !self.has_current_value(old, &list_elements(old)?)?
-            }
-            Some(_)
-                if !is_present
-                    && !self.includes_absent
-                    && !is_bug_planted("restore_adds_absent_key") =>
-            {
-                change.has_absent_data = true
-            }
-            Some(old) => change.record = self.restore_value(old, &mut change)?,
+/// A string counts as one element without a name.
+fn list_data(record: RecordRef<'_>) -> Result<Vec<Element<'_>>, FormatError> {
+    match record.get_kind() {
+        RecordKind::String => Ok(vec![Element { value: record.get_value(), ..Element::default() }]),
+        _ => list_elements(record),
+    }
+}
+
+fn is_same_data(kind: RecordKind, left: &[Element<'_>], right: &[Element<'_>]) -> bool {
+    left.len() == right.len()
+        && (left == right
+            || (kind != RecordKind::List
+                && BTreeSet::from_iter(left) == BTreeSet::from_iter(right)))
+}
+
+/// Returns whether `selected` has a value that `current` lacks, or has less often.
+fn adds_data(selected: &[Element<'_>], current: &[Element<'_>]) -> bool {
+    let mut counts = BTreeMap::<_, isize>::new();
+    for (elements, increment) in [(selected, 1), (current, -1)] {
+        for element in elements {
+            *counts.entry(Element { expiry_ms: None, ..*element }).or_default() += increment;
         }
-        Ok(change)
+    }
+    counts.into_values().any(|count| count > 0)
+}
+
+impl<'a> RowVersions<'a> {
+    fn has_elapsed(&self, expiry_ms: Option<u64>) -> bool {
+        expiry_ms.is_some_and(|expiry_ms| expiry_ms < self.now_ms)
     }
 
-    fn restore_value(
-        &self,
-        old: RecordRef<'a>,
-        change: &mut RowChange,
-    ) -> Result<Option<Record>, FormatError> {
-        let key_ms = self.select_expiry(old.get_expiry_ms(), self.current.get_expiry_ms(), change);
-        let elements = self.select_elements(old, change)?;
-        Ok(if key_ms == self.current.get_expiry_ms() && self.has_current_value(old, &elements)? {
-            None
-        } else if old.get_kind() == RecordKind::String {
-            Some(old.copy_value(old.get_key(), Expiry { key_ms, ..Expiry::NEVER }))
-        } else {
-            Some(replace_elements(old, &elements, key_ms)?)
-                .filter(|record| record.view() != self.current)
-        })
-    }
+    pub fn plan_change(&self) -> Result<RowChange, FormatError> {
+        let removal = RowChange {
+            record: self.current.map(|_| Record::new_tombstone(self.key)),
+            ..RowChange::default()
+        };
+        let Some(old) = self.old else { return Ok(removal) };
+        let old_data = list_data(old)?;
+        let current = self.current.filter(|current| current.get_kind() == old.get_kind());
+        let current_data = current.map_or(Ok(Vec::new()), list_data)?;
+        let is_current = |key_ms, elements: &[Element<'_>]| {
+            current.is_some_and(|current| current.get_expiry_ms() == key_ms)
+                && is_same_data(old.get_kind(), elements, &current_data)
+        };
+        if self.has_elapsed(old.get_expiry_ms()) {
+            // The key may have been renewed in time, or written again after its expiry.
+            let may_be_renewed = self.current.is_some()
+                && !self.history.is_deleted
+                && !is_bug_planted("restore_removes_renewed_key");
+            return Ok(if may_be_renewed {
+                RowChange::leave_key(KeyOutcome::Renewed)
+            } else {
+                removal
+            });
+        } else if is_current(old.get_expiry_ms(), &old_data) {
+            return Ok(RowChange::default());
+        } else if self.history.is_deleted {
+            let outcome = self.current.map_or(KeyOutcome::Deleted, |_| KeyOutcome::Rewritten);
+            return Ok(RowChange::leave_key(outcome));
+        }
 
-    /// Returns whether the current value is that of `old` with `elements`.
-    fn has_current_value(
-        &self,
-        old: RecordRef<'_>,
-        elements: &[Element<'_>],
-    ) -> Result<bool, FormatError> {
-        Ok(match old.get_kind() {
-            kind if kind != self.current.get_kind() => false,
-            RecordKind::String => old.get_value() == self.current.get_value(),
-            kind => {
-                let mut sides = [elements.to_vec(), list_elements(self.current)?];
-                if kind != RecordKind::List && sides[0].len() == sides[1].len() {
-                    sides.iter_mut().for_each(|side| side.sort_unstable());
-                }
-                sides[0] == sides[1]
+        let mut change = RowChange::default();
+        let selected = self.select_elements(old.get_kind(), &old_data, &current_data, &mut change);
+        if selected.is_empty() {
+            return Ok(RowChange { record: removal.record, ..change });
+        }
+        let current_ms = self.current.and_then(RecordRef::get_expiry_ms);
+        let key_ms = self.select_expiry(old.get_expiry_ms(), current_ms, &mut change);
+        let may_have_expired = self.history.may_have_expired && !self.includes_absent;
+        if (may_have_expired || self.history.has_unlisted_trim)
+            && adds_data(&selected, &current_data)
+            && !is_bug_planted("restore_adds_absent_key")
+        {
+            let outcome = if may_have_expired { KeyOutcome::Absent } else { KeyOutcome::Trimmed };
+            return Ok(RowChange::leave_key(outcome));
+        } else if is_current(key_ms, &selected) {
+            return Ok(change);
+        }
+        change.record = match old.get_kind() {
+            RecordKind::String => {
+                Some(old.copy_value(self.key, Expiry { key_ms, ..Expiry::NEVER }))
             }
+            _ => replace_elements(old, &selected, key_ms)?,
+        };
+        Ok(if change.record.is_some() {
+            change
+        } else {
+            RowChange::leave_key(KeyOutcome::Oversized)
         })
     }
 
@@ -104,60 +140,73 @@ impl<'a> RowVersions<'a> {
     ) -> Option<u64> {
         let keeps_old = self.includes_absent || is_bug_planted("restore_postpones_expiry");
         let expiry_ms = old_ms.into_iter().chain(current_ms.filter(|_| !keeps_old)).min();
-        change.has_absent_data |= expiry_ms != old_ms;
+        change.outcomes.extend((expiry_ms != old_ms).then_some(KeyOutcome::Absent));
         expiry_ms
+    }
+
+    /// Returns what replaces `old` of the snapshot. `current` is the key's element with that name.
+    fn select_element(
+        &self,
+        old: Element<'a>,
+        current: Option<Element<'a>>,
+        change: &mut RowChange,
+    ) -> Option<Element<'a>> {
+        let is_deleted = self.history.deleted_names.contains(old.name);
+        let is_overwritten =
+            current.is_none_or(|current| (current.value, current.score) != (old.value, old.score));
+        let may_have_expired = self.history.expirable_names.contains(old.name)
+            || (self.current.is_none() && !is_bug_planted("restore_adds_absent_key"));
+        let outcome = match current {
+            _ if self.has_elapsed(old.expiry_ms) && (is_deleted || current.is_none()) => {
+                return None;
+            }
+            _ if self.has_elapsed(old.expiry_ms) => KeyOutcome::Renewed,
+            Some(current) if current == old => return Some(current),
+            Some(_) if is_deleted => KeyOutcome::Rewritten,
+            None if is_deleted => KeyOutcome::Deleted,
+            _ if is_overwritten && may_have_expired && !self.includes_absent => KeyOutcome::Absent,
+            _ => {
+                let current_ms = current.and_then(|current| current.expiry_ms);
+                let expiry_ms = self.select_expiry(old.expiry_ms, current_ms, change);
+                return Some(Element { expiry_ms, ..old });
+            }
+        };
+        change.outcomes.insert(outcome);
+        current
     }
 
     fn select_elements(
         &self,
-        old: RecordRef<'a>,
+        kind: RecordKind,
+        old: &[Element<'a>],
+        current: &[Element<'a>],
         change: &mut RowChange,
-    ) -> Result<Vec<Element<'a>>, FormatError> {
-        // A value of another type has overwritten every element.
-        let is_same_kind = old.get_kind() == self.current.get_kind();
-        let adds_absent =
-            self.includes_absent || !is_same_kind || is_bug_planted("restore_adds_absent_element");
-        let old_elements = list_elements(old)?;
-        let current_elements = if is_same_kind { list_elements(self.current)? } else { Vec::new() };
+    ) -> Vec<Element<'a>> {
         // Each current element, and how many of its occurrences no old element has matched.
         let mut unmatched = BTreeMap::new();
-        for element in &current_elements {
+        for element in current {
             unmatched.entry(element.name).or_insert((*element, 0_usize)).1 += 1;
         }
-        let mut selected = Vec::with_capacity(old_elements.len());
-        for element in &old_elements {
+        let selected = Vec::from_iter(old.iter().filter_map(|element| {
             let current = unmatched.get_mut(element.name).and_then(|(current, count)| {
                 *count = count.checked_sub(1)?;
                 Some(*current)
             });
-            match (current, self.deleted_names.binary_search(&element.name).is_ok()) {
-                (Some(current), true) => {
-                    change.has_rewritten_data |= current != *element;
-                    selected.push(current);
-                }
-                (Some(current), false) => {
-                    let expiry_ms =
-                        self.select_expiry(element.expiry_ms, current.expiry_ms, change);
-                    selected.push(Element { expiry_ms, ..*element });
-                }
-                (None, true) => change.has_deleted_data = true,
-                (None, false) if adds_absent => selected.push(*element),
-                (None, false) => change.has_absent_data = true,
-            }
-        }
-        if old.get_kind() == RecordKind::List && selected.len() < old_elements.len() {
+            self.select_element(*element, current, change)
+        }));
+        if kind == RecordKind::List && selected.len() < old.len() {
             // Of equal elements, the loop has kept the first ones. The current order may show which remain.
-            let names =
-                std::collections::BTreeSet::from_iter(selected.iter().map(|element| element.name));
-            let remaining =
-                current_elements.iter().copied().filter(|element| names.contains(element.name));
-            if remaining.clone().count() == selected.len()
-                && is_subsequence(remaining.clone(), &old_elements)
+            let names = BTreeSet::from_iter(selected.iter().map(|element| element.name));
+            let remaining = current.iter().copied().filter(|element| names.contains(element.name));
+            let remaining = Vec::from_iter(remaining);
+            if remaining.len() == selected.len()
+                && !adds_data(&remaining, &selected)
+                && is_subsequence(remaining.iter().copied(), old)
             {
-                return Ok(remaining.collect());
+                return remaining;
             }
         }
-        Ok(selected)
+        selected
     }
 }
 
@@ -180,26 +229,50 @@ mod tests {
         Record::new(KeyHasher::new(1).hash_key(b"key"), RecordKind::List, Expiry::NEVER, &bytes)
     }
 
+    fn plan_change(old: &Record, current: &Record, deleted_names: &str) -> RowChange {
+        let deleted_names = deleted_names.bytes().map(|name| vec![name]).collect();
+        let versions = RowVersions {
+            key: old.get_key(),
+            old: Some(old.view()),
+            current: Some(current.view()),
+            history: &KeyHistory { deleted_names, ..KeyHistory::default() },
+            now_ms: 0,
+            includes_absent: false,
+        };
+        versions.plan_change().unwrap()
+    }
+
     #[test]
     fn list_keeps_exactly_the_occurrences_that_remain() {
-        for (old, current, deleted, includes_absent, expected) in [
-            ("aba", "ba", "a", false, "ba"),
-            ("aba", "bac", "a", false, "ba"),
-            ("aba", "abc", "a", false, "ab"),
-            ("ab", "aabb", "", false, "ab"),
-            ("abc", "cx", "a", false, "c"),
-            ("abc", "cx", "a", true, "bc"),
+        for (old, current, deleted, expected) in [
+            ("aba", "ba", "a", "ba"),
+            ("aba", "bac", "a", "ba"),
+            ("aba", "abc", "a", "ab"),
+            ("ab", "aabb", "", "ab"),
+            ("abc", "cx", "ab", "c"),
+            ("abc", "cx", "a", "bc"),
         ] {
             let (old, current) = (create_list(old), create_list(current));
-            let versions = RowVersions {
-                old: Some(old.view()),
-                current: current.view(),
-                is_deleted: false,
-                deleted_names: deleted.as_bytes().chunks(1).collect(),
-                includes_absent,
-            };
-            let restored = versions.plan_change().unwrap().record.unwrap_or(current.clone());
+            let restored = plan_change(&old, &current, deleted).record.unwrap_or(current.clone());
             assert!(restored == create_list(expected), "expected {expected}");
         }
+    }
+
+    #[test]
+    fn row_is_left_if_its_old_and_its_rewritten_fields_exceed_the_size_limit() {
+        let (long_value, key) = (vec![0; 9 << 20], KeyHasher::new(1).hash_key(b"key"));
+        let create_hash = |first: &[u8], second: &[u8]| {
+            let fields = [(b"a", first), (b"b", second)].map(|(name, value)| Element {
+                name,
+                value,
+                ..Element::default()
+            });
+            let empty = Record::new(key, RecordKind::Hash, Expiry::NEVER, &[]);
+            replace_elements(empty.view(), &fields, None).unwrap().unwrap()
+        };
+        let change =
+            plan_change(&create_hash(&long_value, b"1"), &create_hash(b"1", &long_value), "b");
+        assert!(change.record.is_none());
+        assert_eq!(change.outcomes, [KeyOutcome::Oversized].into());
     }
 }

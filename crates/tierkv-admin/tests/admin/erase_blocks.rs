@@ -153,6 +153,9 @@ async fn drop_of_a_log_refuses_only_the_keys_that_it_erased() {
             tierkv_engine::Source { time_ms: owner.namespace.get_time_ms(), ..Default::default() };
         let error = owner.is_dropped_from("erased:0", source).await.unwrap_err();
         assert!(error.to_string().contains("dropped records of ERASE"), "{error}");
+        tierkv_runtime::instrument::plant_bug(Some("import_ignores_lost_erasures"));
+        assert!(!owner.is_dropped_from("erased:0", source).await.unwrap());
+        tierkv_runtime::instrument::plant_bug(None);
     }
 }
 

@@ -12,7 +12,10 @@ mod pops;
 mod ranges;
 mod scores;
 
+use std::ops::Range;
+
 use tierkv_format::collection::{CollectionEditor, CollectionView, Entry, encode_collection};
+use tierkv_format::restore_entry::RestoreEntry;
 use tierkv_format::{FormatError, RecordKind, RecordRef};
 
 pub use self::members::MAX_REPEATED_COUNT;
@@ -25,6 +28,9 @@ use crate::command::Command;
 use crate::error::{CommandError, CommandResult};
 use crate::reply::ReplyWriter;
 use crate::table::CommandId;
+
+/// A longer trim gets one ledger entry for its key instead of one for each member (K7).
+const MAX_LISTED_TRIM_COUNT: usize = 1024;
 
 /// The inputs of a read command.
 #[derive(Clone, Copy)]
@@ -222,6 +228,27 @@ impl WriteContext<'_> {
         self.update_collection(destination, insertion)?;
         self.keyspace.apply_update(key, *kind, old.get_expiry_ms(), update, Some(removal))?;
         self.keyspace.record_field_deletion(key, member);
+        self.keyspace.record_move(key, destination.key);
+        Ok(())
+    }
+
+    /// Removes the members in `ranges` of indexes, which descend. Only a restore learns which they were.
+    fn trim_collection(&mut self, target: &Target<'_>, ranges: &[Range<usize>]) -> CommandResult {
+        let collection = target.get_collection()?;
+        let (mut editor, mut members) = (CollectionEditor::new(collection), Vec::new());
+        let is_listed = ranges.iter().map(Range::len).sum::<usize>() <= MAX_LISTED_TRIM_COUNT;
+        for range in ranges {
+            editor.remove_range(range.clone())?;
+            if is_listed && self.keyspace.has_snapshot() {
+                for entry in collection.iter_range(range.clone()) {
+                    members.push(Some(entry?.bytes));
+                }
+            }
+        }
+        self.update_collection(target, &editor)?;
+        for member in members.into_iter().chain((!is_listed).then_some(None)) {
+            self.keyspace.add_restore_entry(target.key, member, RestoreEntry::Trim);
+        }
         Ok(())
     }
 

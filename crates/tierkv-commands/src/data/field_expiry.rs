@@ -61,18 +61,25 @@ fn update_fields<'a>(
     let start = writer.get_length();
     writer.write_array_header(fields.len());
     let (mut is_changed, mut deleted_fields) = (false, Vec::new());
+    let (has_snapshot, mut expiring_fields) = (context.keyspace.has_snapshot(), Vec::new());
     for field in fields.iter() {
         editor.update_field(field, |entry| {
             let updated = update(entry, writer);
             is_changed |=
                 updated.map(|entry| entry.expiry_ms) != entry.map(|entry| entry.expiry_ms);
             deleted_fields.extend((is_deleting && updated.is_none()).then_some(field));
+            expiring_fields.extend(updated.filter(|_| has_snapshot));
             updated
         })?;
         writer.check_reply_size(start)?;
     }
     if is_changed {
         context.update_hash(old, editor)?;
+        context.keyspace.record_field_expiries(
+            context.arguments.get(1),
+            old.get_hash()?,
+            expiring_fields,
+        )?;
     } else if !is_deleting {
         context.keep_value(context.arguments.get(1), old);
     }
@@ -254,6 +261,10 @@ pub(crate) fn set_expiring_fields(
     context.update_hash(&old, editor)?;
     if context.is_elapsed(expiry_ms) {
         context.record_field_deletions(fields.iter_pairs().map(|(field, _)| field));
+    } else {
+        let entries =
+            fields.iter_pairs().map(|(field, value)| HashEntry { field, value, expiry_ms });
+        context.keyspace.record_field_expiries(context.arguments.get(1), hash, entries)?;
     }
     Ok(())
 }

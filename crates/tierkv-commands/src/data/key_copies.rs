@@ -21,6 +21,7 @@ pub(crate) fn rename_key(
     if is_renamed {
         context.keyspace.put_copy(destination_key, record.get_expiry(), record);
         context.delete_key();
+        context.keyspace.record_move(context.arguments.get(1), destination_key);
     }
     match may_replace {
         true => writer.write_ok(),

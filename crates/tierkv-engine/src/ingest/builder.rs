@@ -259,5 +259,6 @@ impl IngestBuilder {
 fn remove_fields(record: RecordRef<'_>, fields: &[&[u8]]) -> Result<Record, FormatError> {
     let (fields, mut elements) = (BTreeSet::from_iter(fields), list_elements(record)?);
     elements.retain(|element| !fields.contains(&element.name));
-    replace_elements(record, &elements, record.get_expiry_ms())
+    replace_elements(record, &elements, record.get_expiry_ms())?
+        .ok_or(FormatError::Malformed("value size"))
 }

@@ -206,6 +206,7 @@ impl Ledger {
         let cutoff_ms = timeline.get_cutoff_ms(source, now_ms, self.get_max_skew_ms())?;
         // This namespace's own rows from above the floor follow the repair, so none is erased (B7).
         if has_lost_block
+            && !is_bug_planted("import_ignores_lost_erasures")
             && !source.accepts_lost_deletes
             && timeline.find_included_batch(source) == 0
         {

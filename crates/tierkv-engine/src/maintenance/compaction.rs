@@ -66,6 +66,9 @@ impl Namespace {
                 .flat_map(|ledger| &ledger.tracked_imports))
             .map(|import| import.first_batch)
             .fold(manifest.get_flushed_batch() + 1, u64::min),
+            first_restorable_batch: (manifest.tree.barriers.iter().map(|barrier| barrier.batch))
+                .fold(manifest.get_flushed_batch(), u64::min)
+                + 1,
             reply_cutoff_ms: manifest
                 .clock_ms
                 .saturating_sub(settings.get_reply_retention_ms())

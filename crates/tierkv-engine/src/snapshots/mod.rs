@@ -82,10 +82,13 @@ impl Namespace {
 
     async fn publish_snapshot(&self, barrier: Barrier) -> Result<(), EngineError> {
         let start_ms = self.get_time_ms();
-        if !is_bug_planted("snapshot_without_flush") {
-            self.flush_memtable().await?;
-        }
-        self.publish_change(Change::AddBarrier(Barrier { start_ms, ..barrier })).await
+        let publish = async {
+            if !is_bug_planted("snapshot_without_flush") {
+                self.flush_memtable().await?;
+            }
+            self.publish_change(Change::AddBarrier(Barrier { start_ms, ..barrier })).await
+        };
+        self.published.run_with_pending_snapshot(publish).await
     }
 
     pub async fn delete_snapshots(self: &Arc<Self>, ids: Vec<u64>) -> Result<(), EngineError> {

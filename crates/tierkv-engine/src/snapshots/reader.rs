@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tierkv_format::ledger::{EntryKey, LedgerEntry, LedgerInfo, LedgerKey};
-use tierkv_format::{Barrier, DroppedPrefix, Manifest, NamespaceId};
+use tierkv_format::{Barrier, DroppedPrefix, Key, Manifest, NamespaceId, Record};
 use tierkv_runtime::instrument::is_bug_planted;
 use tierkv_tree::TreeContext;
 
@@ -72,8 +72,9 @@ impl BarrierReader {
         let is_usable = |ledger: &LedgerInfo| {
             ledger.floor_ms.is_some() && ledger.key_fingerprint == ledger_key.get_fingerprint()
         };
-        self.manifest.ledger.as_ref().is_some_and(is_usable)
-            && self.manifest.get_floor_batch() <= self.barrier.batch
+        (self.manifest.ledger.as_ref().is_some_and(is_usable)
+            && self.manifest.get_floor_batch() <= self.barrier.batch)
+            || is_bug_planted("export_ignores_floor")
     }
 
     /// Returns the drops that follow the snapshot.
@@ -83,6 +84,14 @@ impl BarrierReader {
             .dropped_prefixes
             .iter()
             .filter(|each| each.number > self.barrier.drop_number)
+    }
+
+    /// Returns the snapshot's version of each of the first `keys`, with the data that has expired since.
+    pub async fn find_first_versions(
+        &self,
+        keys: &[Key<'_>],
+    ) -> Result<Vec<Option<Record>>, ReadError> {
+        self.snapshot.find_first_records(keys, self.barrier.start_ms).await
     }
 
     /// Returns those of `entry_keys` whose deletion follows the snapshot, in order.
@@ -99,7 +108,7 @@ impl BarrierReader {
             false => self.barrier.batch,
         };
         while index < keys.len() {
-            for record in self.changes.find_first_records(&keys[index..]).await? {
+            for record in self.changes.find_first_records(&keys[index..], 0).await? {
                 let entry =
                     record.map(|record| LedgerEntry::from_record(record.view())).transpose()?;
                 if entry.flatten().is_some_and(|entry| entry.batch > included_batch) {

@@ -15,7 +15,7 @@ use crate::namespace::Namespace;
 
 /// The ledger state of one transaction.
 pub(super) struct Deletions<'a> {
-    ledger: &'a Ledger,
+    pub ledger: &'a Ledger,
     has_deleted_field: bool,
     /// The transaction writes the rows of a tracked import, which add no entry.
     has_tracked_row: bool,

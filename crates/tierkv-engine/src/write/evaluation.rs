@@ -155,6 +155,7 @@ impl Writer {
                 expiry_ms.flatten().unwrap_or(u64::MAX).min(input_expiry.earliest_ms);
         };
         transaction.features = self.context.published.get_features();
+        transaction.has_snapshot = self.context.published.may_have_snapshot();
         let logs_edits = transaction.features.contains(Feature::LoggedEdits);
         for Input { record, base_batch, .. } in inputs.drain(first_data_index..) {
             let base_batch =

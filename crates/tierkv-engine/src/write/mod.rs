@@ -12,6 +12,7 @@ mod journaling;
 mod loading;
 mod overload;
 mod queue;
+mod restore_entries;
 mod submit;
 mod ticket;
 mod transaction;

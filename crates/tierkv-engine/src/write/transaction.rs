@@ -124,6 +124,8 @@ pub struct Transaction<'a> {
     pub time: TransactionTime,
     /// The features of the published manifest.
     pub features: FeatureSet,
+    /// The namespace has a snapshot, or is taking one.
+    pub has_snapshot: bool,
     /// One for each key, in the order of first use.
     versions: SmallVec<[Version; 2]>,
     index: HashTable<usize>,
@@ -160,6 +162,7 @@ impl<'a> Transaction<'a> {
             slot,
             time: TransactionTime::new(time),
             features: FeatureSet::EMPTY,
+            has_snapshot: false,
             versions: SmallVec::new(),
             index: HashTable::new(),
             discarded_positions: Vec::new(),

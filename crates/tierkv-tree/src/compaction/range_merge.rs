@@ -104,7 +104,7 @@ impl RangeMerge<'_> {
             if record.get_kind() == RecordKind::Tombstone
                 && let Ok(Some(entry)) = LedgerEntry::from_record(merger.get_record())
                 && !Deletion::Expiry.is_kind_of(record.get_key())
-                && !entry.is_obsolete_write(record.get_key(), self.retention)
+                && !entry.is_obsolete(record.get_key(), self.retention)
             {
                 discarded_entry_batch = entry.batch.max(discarded_entry_batch);
             }

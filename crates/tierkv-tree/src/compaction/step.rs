@@ -53,12 +53,16 @@ pub(super) async fn run_step(
     // The run of the open ingest will be older, and the runs above a snapshot are its changes.
     let is_above_barrier =
         tree.get_base_runs().is_empty() && !is_bug_planted("barrier_drops_tombstones");
+    // A restore must tell data that has expired since its snapshot from data that the snapshot lacks (K2).
+    let barrier =
+        tree.find_oldest_barrier(oldest).filter(|_| !is_bug_planted("merge_expires_snapshot"));
+    let now_ms = barrier.map_or(retention.now_ms, |barrier| barrier.start_ms.min(retention.now_ms));
     let merge = RangeMerge {
         uploader: &uploader,
         inputs: inputs.iter().map(|run| (run.clone(), tree.discards_rows(run))).collect(),
         drops: inputs.iter().map(|run| tree.get_discarded_drops(run)).collect(),
         positions: first..=last,
-        retention,
+        retention: Retention { now_ms, ..retention },
         has_older_runs: (older_runs.clone().next().is_some() || is_above_barrier)
             && !is_bug_planted("drop_any_tombstone"),
         damage_policy: if is_bug_planted("merge_past_unreadable") {

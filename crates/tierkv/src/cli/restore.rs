@@ -24,7 +24,7 @@ pub struct RestoreArgs {
     /// Restore only the keys that start with this text
     #[arg(long, value_parser = create_prefix_parser())]
     prefix: Option<Prefix>,
-    /// Also restore the snapshot's TTLs, and what a later TTL, a trim or `import --replace` has removed. Deletes stay
+    /// Also undo the TTLs that were shortened since the snapshot, and restore what they or an import have removed. Deletes and trims stay
     #[arg(long)]
     include_absent: bool,
     /// End an unfinished bulk import that blocks the restore
@@ -59,25 +59,44 @@ fn print_summary(summary: &RestoreSummary, is_applied: bool) -> Result<()> {
     })?;
     for (outcome, text) in [
         (
-            KeyOutcome::Concurrent,
-            "were written during the restore, and are NOT restored. Pause their writers and repeat it.",
-        ),
-        (
             KeyOutcome::Deleted,
-            "were deleted or erased, in whole or in part. That data stays absent.",
-        ),
-        (
-            KeyOutcome::Absent,
-            "have a shorter TTL, or lost data to a TTL, a trim or a replacement of the whole value. Only --include-absent undoes that.",
+            "were deleted, erased or trimmed, in whole or in part. That data stays absent.",
         ),
         (
             KeyOutcome::Rewritten,
-            "were deleted and written again, in whole or in part. That data keeps its later value.",
+            "were deleted or trimmed and written again, in whole or in part. That data keeps its later value.",
+        ),
+        (
+            KeyOutcome::Absent,
+            "have a shorter TTL, are absent, or may have lost data to a shorter TTL. Only --include-absent undoes that.",
+        ),
+        (
+            KeyOutcome::Renewed,
+            "have outlived a TTL of the snapshot, in whole or in part. That data keeps its current state.",
+        ),
+        (
+            KeyOutcome::Moved,
+            "are left, because they may hold the only copy of data that was renamed or moved.",
+        ),
+        (
+            KeyOutcome::Trimmed,
+            "are left, because the members that a large trim has removed are unknown.",
+        ),
+        (
+            KeyOutcome::Oversized,
+            "are left, because their restored and their later data together exceed 16 MiB.",
+        ),
+        (
+            KeyOutcome::Concurrent,
+            "were written during the restore, and may not be restored. Pause their writers and repeat it.",
         ),
     ] {
         if let count @ 1.. = summary.get_key_count(outcome) {
             print_line(format!("{count} keys {text}"))?;
         }
+    }
+    if summary.has_dropped_keys {
+        print_line("The keys that `tierkv drop` has deleted stay absent, and are not counted.")?;
     }
     Ok(())
 }
@@ -102,10 +121,9 @@ pub async fn run_restore(args: RestoreArgs, start_time: Instant) -> Result<()> {
     let summary =
         admin.apply_restore(&options, &args.owners.connect(&admin, start_time).await?).await?;
     print_summary(&summary, true)?;
-    let rewritten_count = summary.get_key_count(KeyOutcome::Rewritten);
     ensure!(
-        rewritten_count == 0,
-        "{rewritten_count} keys keep a value from after the snapshot, because their old one was deleted; --keys lists them"
+        summary.is_complete(),
+        "some keys are not restored, for the reasons above; --keys lists them"
     );
     Ok(())
 }

@@ -66,7 +66,7 @@ fn restore_of_a_prefix_follows_its_plan_after_the_loss_of_all_disks() {
     let arguments = ["restore", "--snapshot", &id, "--prefix", "t:", "--apply"];
     let output = cluster.store.create_command(&arguments).output().unwrap();
     assert_eq!(output.status.code(), Some(1));
-    assert!(String::from_utf8_lossy(&output.stderr).contains("1 keys keep a value"));
+    assert!(String::from_utf8_lossy(&output.stdout).contains("1 keys were deleted or trimmed and"));
     assert_eq!(read_lengths(&mut client, &keys), [1, 0, 0, 3, 2]);
     assert!(
         run_failing_tool(&cluster, &format!("restore --snapshot {id} --prefix="))
@@ -116,6 +116,21 @@ fn export_of_a_snapshot_to_a_bucket_is_exact_and_its_import_keeps_later_deletes(
     ]);
     run_to_success(import.current_dir(&directory));
     assert_eq!(read_lengths(&mut client, &["t:a", "t:deleted", "t:erased", "other"]), [1, 0, 0, 2]);
+}
+
+#[test]
+fn export_of_a_snapshot_is_refused_after_a_new_ledger_key() {
+    let (mut cluster, directory) = (Cluster::start(1, 3, ""), tempfile::tempdir().unwrap());
+    run_commands(&mut cluster.create_client(), "SET erased 1");
+    let id = run_tool(&cluster, "snapshot create").trim().to_owned();
+    run_commands(&mut cluster.create_client(), "ERASE erased");
+    cluster.stop_node(0);
+    let path = directory.path().display();
+    std::fs::write(format!("{path}/key"), "ab".repeat(32)).unwrap();
+    let flag = format!("--ledger-key-file {path}/key");
+    run_tool(&cluster, &format!("ledger-key {flag} --accept-lost-deletes --end-erase-blocks"));
+    let export = format!("export --snapshot {id} {flag} --output {path}/files");
+    assert!(run_failing_tool(&cluster, &export).contains("may be unrecorded"));
 }
 
 #[test]

@@ -29,6 +29,7 @@ mod replica_expiry;
 mod replica_recovery;
 mod replicas;
 mod request_path;
+mod restores;
 mod row_index;
 mod scripts;
 mod seeds;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tierkv_admin::RestoreOptions;
 use tierkv_simulation::erasure::find_marker;
 use tierkv_simulation::ingest::IngestClient;
+use tierkv_simulation::parameters::Parameters;
 use tierkv_simulation::prefix_drops::run_round;
 use tierkv_simulation::resp::Reply;
 use tierkv_simulation::world::World;
@@ -27,6 +28,18 @@ fn each_key_of_the_prefix_is_deleted_exactly_once() {
     for bug in ["drop_keeps_unflushed_rows", "drop_keeps_cached_rows"] {
         check_rule(bug, parameters.clone(), drop_beside_increments);
     }
+}
+
+async fn drop_beside_replica_reads(world: Arc<World>) {
+    start_cluster(&world).await;
+    sleep(5 * SECOND).await;
+    run_round(&world).await;
+}
+
+#[test]
+fn replica_serves_no_dropped_key() {
+    let parameters = Parameters::new(3).with_replicas();
+    check_rule("replica_ignores_ingest", parameters, drop_beside_replica_reads);
 }
 
 async fn import_around_drop(world: Arc<World>) {
@@ -80,6 +93,24 @@ async fn restore_across_drop(world: Arc<World>) {
 #[test]
 fn drop_keeps_an_earlier_snapshot_and_is_not_undone() {
     check_scenario(create_churn_parameters(1), restore_across_drop);
+}
+
+async fn restore_snapshot_of_dropped_table(world: Arc<World>) {
+    let (mut client, tool) = start_cluster(&world).await;
+    run_commands(&mut client, "SET t:{a} 1; SET u:{a} 1").await;
+    // This keeps merges from discarding the dropped row.
+    tool.create_snapshot().await.unwrap();
+    tool.admin.drop_prefix(&tool, b"t:").await.unwrap();
+    let options =
+        RestoreOptions { snapshot_id: tool.create_snapshot().await.unwrap(), ..Default::default() };
+    run_commands(&mut client, "SET t:{a} 2; SET u:{a} 2").await;
+    tool.admin.apply_restore(&options, &tool).await.unwrap();
+    assert_values(&mut client, &[("t:{a}", None), ("u:{a}", Some("1"))]).await;
+}
+
+#[test]
+fn restore_returns_no_row_that_was_dropped_before_its_snapshot() {
+    check_rule("batch_lookup_ignores_drop", Parameters::new(1), restore_snapshot_of_dropped_table);
 }
 
 async fn erase_around_drop(world: Arc<World>) {

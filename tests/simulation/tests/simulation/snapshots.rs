@@ -85,7 +85,9 @@ fn restore_undoes_overwrites_and_inserts_and_revives_nothing() {
         "snapshot_without_flush",
         "restore_includes_head_batch",
         "restore_adds_absent_key",
-        "restore_adds_absent_element",
+        "trim_has_no_entry",
+        "shorter_ttl_has_no_entry",
+        "move_has_no_entry",
         "restore_postpones_expiry",
         "unchanged_write_is_ignored",
     ] {
@@ -161,29 +163,9 @@ async fn export_after_erase_and_flushall(world: Arc<World>) {
 fn export_omits_an_erased_key_or_is_refused() {
     let mut parameters = Parameters::new(1);
     parameters.node.server.allow_flush = true;
-    check_scenario(parameters, export_after_erase_and_flushall);
-}
-
-async fn write_during_restore(world: Arc<World>) {
-    let (mut client, tool) = start_cluster(&world).await;
-    run_commands(&mut client, "HSET a f 1; HSET b f 1").await;
-    let options =
-        RestoreOptions { snapshot_id: tool.create_snapshot().await.unwrap(), ..Default::default() };
-    run_commands(&mut client, "HSET a f 2; HSET b f 2").await;
-    let write = async {
-        tool.has_begun.cancelled().await;
-        run_commands(&mut client, "HINCRBY a count 1").await
-    };
-    let summary = tokio::join!(biased; tool.admin.apply_restore(&options, &tool), write).0.unwrap();
-    assert_eq!(
-        [KeyOutcome::Restored, KeyOutcome::Concurrent].map(|each| summary.get_key_count(each)),
-        [1, 1]
-    );
-}
-
-#[test]
-fn key_that_a_concurrent_write_keeps_is_not_counted_as_restored() {
-    check_scenario(Parameters::new(1), write_during_restore);
+    for bug in ["reader_skips_cleared_logs", "export_ignores_floor"] {
+        check_rule(bug, parameters.clone(), export_after_erase_and_flushall);
+    }
 }
 
 async fn erase_keys_of_snapshots(world: Arc<World>) {
@@ -228,12 +210,12 @@ fn restore_is_refused_across_a_migration_that_may_have_missed_deletes() {
     check_scenario(create_churn_parameters(1), migrate_after_snapshot);
 }
 
-/// Damages the run between two snapshots, which holds a delete, and drops it.
+/// Damages the run between two snapshots, which holds an ERASE, and drops it.
 async fn repair_between_snapshots(world: Arc<World>) {
     let (mut client, tool) = start_cluster(&world).await;
     run_commands(&mut client, "SET a 1").await;
     let before_id = tool.create_snapshot().await.unwrap();
-    run_commands(&mut client, "DEL a; SET a 2").await;
+    run_commands(&mut client, "ERASE a; SET b 2").await;
     tool.create_snapshot().await.unwrap();
     world.shut_down_node(0).await;
     let tree = tierkv_tree::Tree::open(
@@ -259,6 +241,7 @@ async fn repair_between_snapshots(world: Arc<World>) {
     assert_eq!(Vec::from_iter(manual_ids), [before_id]);
     assert_eq!(read_rows(&tool, before_id).await, ["a=1"]);
     assert!(restore_snapshot(&world, before_id, true).await.unwrap_err().contains("unrecorded"));
+    assert!(tool.export_snapshot(before_id, "").await.is_err());
 }
 
 #[test]

@@ -100,13 +100,10 @@ pub(super) fn trim_list(
 ) -> CommandResult {
     let range = IndexRange::parse(context.arguments.get(2), context.arguments.get(3))?;
     let target = context.load_target(context.arguments.get(1), List)?;
-    let list = target.get_collection()?;
-    let (mut editor, kept) =
-        (CollectionEditor::new(list), range.select_indexes(list.get_member_count()));
-    editor.remove_range(kept.end..list.get_member_count())?;
-    editor.remove_range(0..kept.start)?;
+    let member_count = target.get_collection()?.get_member_count();
+    let kept = range.select_indexes(member_count);
     writer.write_ok();
-    context.update_collection(&target, &editor)
+    context.trim_collection(&target, &[kept.end..member_count, 0..kept.start])
 }
 
 /// `LMOVE`, `RPOPLPUSH`

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use tierkv_format::RecordKind::SortedSet;
-use tierkv_format::collection::{CollectionEditor, CollectionView, encode_score};
+use tierkv_format::collection::{CollectionView, encode_score};
 
 use super::operands::{IndexRange, limit_indexes};
 use super::pops::remove_recorded_range;
@@ -229,7 +229,5 @@ pub(super) fn remove_range(
     if let Bounds::Members(..) = bounds {
         return remove_recorded_range(context, &target, indexes);
     }
-    let mut editor = CollectionEditor::new(collection);
-    editor.remove_range(indexes)?;
-    context.update_collection(&target, &editor)
+    context.trim_collection(&target, &[indexes])
 }

@@ -7,6 +7,7 @@ use tierkv_engine::Transaction;
 use tierkv_format::edit::Editor;
 use tierkv_format::paged::PagedValue;
 use tierkv_format::record::RecordPatch;
+use tierkv_format::restore_entry::RestoreEntry;
 use tierkv_format::{Expiry, Feature, Key, KeyHasher, Record, RecordKind};
 
 pub(crate) struct TransactionKeyspace<'a, 't> {
@@ -111,6 +112,16 @@ impl Keyspace for TransactionKeyspace<'_, '_> {
 
     fn record_unchanged_write(&mut self, key: &[u8]) {
         self.transaction.record_unchanged_write(self.hash_key(key));
+    }
+
+    fn has_snapshot(&self) -> bool {
+        self.transaction.has_snapshot
+    }
+
+    fn add_restore_entry(&mut self, key: &[u8], element: Option<&[u8]>, entry: RestoreEntry) {
+        if self.has_snapshot() {
+            self.transaction.add_restore_entry(self.hash_key(key), element, entry);
+        }
     }
 
     fn delete(&mut self, key: &[u8]) {

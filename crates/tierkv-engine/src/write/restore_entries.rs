@@ -1,0 +1,30 @@
+//! Records how a transaction ends data without deleting it, while a snapshot may hold that data (K7).
+
+use tierkv_format::Key;
+use tierkv_format::ledger::LedgerEntry;
+use tierkv_format::restore_entry::RestoreEntry;
+use tierkv_runtime::instrument::is_bug_planted;
+
+use super::transaction::Transaction;
+
+impl Transaction<'_> {
+    /// Adds `entry` for `element`, or else for `key`. Call it only if [`Self::has_snapshot`] is set.
+    pub fn add_restore_entry(&mut self, key: Key<'_>, element: Option<&[u8]>, entry: RestoreEntry) {
+        let bug = match entry {
+            RestoreEntry::Trim => is_bug_planted("trim_has_no_entry"),
+            RestoreEntry::ShorterTtl(_) => is_bug_planted("shorter_ttl_has_no_entry"),
+            RestoreEntry::MoveSource => is_bug_planted("move_has_no_entry"),
+            _ => false,
+        };
+        if bug || !self.has_memory_for_write() {
+            return;
+        }
+        let deletion_key = self.deletions.ledger.get_key().compute_deletion_key(key, element);
+        // The batch sets its number when it takes the record.
+        let value = LedgerEntry { batch: u64::MAX, ..LedgerEntry::default() };
+        self.add_write(value.to_record(entry.get_entry_key(deletion_key).view()));
+        if element.is_some() {
+            self.add_restore_entry(key, None, RestoreEntry::AnyElement);
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! The keys that a restore must leave, and how it counts them.
+
+use std::sync::Arc;
+
+use tierkv_admin::{KeyOutcome, RestoreOptions, RestoreSummary};
+use tierkv_simulation::client::Client;
+use tierkv_simulation::parameters::Parameters;
+use tierkv_simulation::resp::Reply;
+use tierkv_simulation::world::World;
+use tokio::time::sleep;
+
+use crate::snapshots::{assert_values, run_commands, start_cluster, write_filler};
+use crate::stage::{SECOND, check_rule, check_scenario, create_churn_parameters};
+
+#[track_caller]
+fn assert_counts(summary: &RestoreSummary, expected: &[(KeyOutcome, u64)]) {
+    assert_eq!(Vec::from_iter(summary.key_counts.clone()), expected);
+}
+
+async fn assert_integers(client: &mut Client, expected: &[(&str, u64)]) {
+    for (command, number) in expected {
+        assert_eq!(run_commands(client, command).await, Reply::Integer(*number), "{command}");
+    }
+}
+
+async fn write_during_restore(world: Arc<World>) {
+    let (mut client, tool) = start_cluster(&world).await;
+    run_commands(&mut client, "HSET a f 1; HSET b f 1; HSET c f 1").await;
+    let options =
+        RestoreOptions { snapshot_id: tool.create_snapshot().await.unwrap(), ..Default::default() };
+    run_commands(&mut client, "HSET a f 2; HSET b f 2; HSET c f 2").await;
+    let write = async {
+        tool.has_begun.cancelled().await;
+        run_commands(&mut client, "HINCRBY a count 1").await
+    };
+    let summary = tokio::join!(biased; tool.admin.apply_restore(&options, &tool), write).0.unwrap();
+    assert_counts(&summary, &[(KeyOutcome::Restored, 2), (KeyOutcome::Concurrent, 1)]);
+    assert!(!summary.is_complete());
+}
+
+#[test]
+fn key_that_a_concurrent_write_keeps_is_not_counted_as_restored() {
+    check_rule("restore_counts_hidden_row", Parameters::new(1), write_during_restore);
+}
+
+async fn renew_ttls(world: Arc<World>) {
+    let (mut client, tool) = start_cluster(&world).await;
+    let writes = "SET renewed 1 EX 5; SET expired 1 EX 5; HSET h a 1; HSETEX h EX 5 FIELDS 1 b 1";
+    run_commands(&mut client, writes).await;
+    let earlier_id = tool.create_snapshot().await.unwrap();
+    write_filler(&mut client).await;
+    let snapshot_id = tool.create_snapshot().await.unwrap();
+    run_commands(&mut client, "EXPIRE renewed 999; HEXPIRE h 999 FIELDS 1 b; HSET h a 2").await;
+    // Every merge keeps expired data for a minute.
+    sleep(70 * SECOND).await;
+    // The runs of the snapshot can now be merged.
+    tool.admin.delete_snapshot(&tool, earlier_id).await.unwrap();
+    write_filler(&mut client).await;
+    let options = RestoreOptions { snapshot_id, ..Default::default() };
+    let summary = tool.admin.apply_restore(&options, &tool).await.unwrap();
+    assert_counts(&summary, &[(KeyOutcome::Restored, 1), (KeyOutcome::Renewed, 2)]);
+    assert_values(&mut client, &[("renewed", Some("1")), ("expired", None)]).await;
+    assert_integers(&mut client, &[("HLEN h", 2), ("HINCRBY h a 0", 1)]).await;
+}
+
+#[test]
+fn data_that_has_outlived_its_ttl_in_the_snapshot_is_left() {
+    let mut parameters = create_churn_parameters(1);
+    // Every two adjacent runs are due for a merge.
+    parameters.node.tree.merge_policy.min_run_bytes = 1 << 20;
+    for bug in ["restore_removes_renewed_key", "merge_expires_snapshot"] {
+        check_rule(bug, parameters.clone(), renew_ttls);
+    }
+}
+
+async fn undo_shorter_ttls(world: Arc<World>) {
+    let (mut client, tool) = start_cluster(&world).await;
+    let members = Vec::from_iter((0..1100).map(|index| index.to_string())).join(" ");
+    let writes = "SET expired 1; SET hours 1; ZADD z 1 a 2 b; HSET merged a 1; RPUSH long";
+    run_commands(&mut client, &format!("{writes} {members}")).await;
+    let snapshot_id = tool.create_snapshot().await.unwrap();
+    run_commands(&mut client, "PEXPIRE expired 1; EXPIRE hours 7200; APPEND hours 2").await;
+    run_commands(&mut client, "ZREMRANGEBYRANK z 0 0; PEXPIRE z 1; LTRIM long -1 -1").await;
+    let expiry_ms = world.env.get_unix_ms() + 1000;
+    run_commands(&mut client, &format!("IMPORT merged 0 PXAT {expiry_ms} MERGE b 1")).await;
+    sleep(3 * SECOND).await;
+    run_commands(&mut client, "HSET merged c 1").await;
+    let mut options = RestoreOptions { snapshot_id, ..Default::default() };
+    let summary = tool.admin.apply_restore(&options, &tool).await.unwrap();
+    use KeyOutcome::{Absent, Deleted, Restored, Trimmed};
+    assert_counts(&summary, &[(Restored, 1), (Deleted, 1), (Absent, 4), (Trimmed, 1)]);
+    assert_values(&mut client, &[("expired", None), ("hours", Some("1"))]).await;
+    assert_integers(&mut client, &[("ZCARD z", 0), ("HEXISTS merged a", 0)]).await;
+
+    options.includes_absent = true;
+    let summary = tool.admin.apply_restore(&options, &tool).await.unwrap();
+    assert_counts(&summary, &[(Restored, 4), (Deleted, 1), (Trimmed, 1)]);
+    let expected =
+        [("ZCARD z", 1), ("LLEN long", 1), ("HEXISTS merged a", 1), ("EXISTS expired", 1)];
+    assert_integers(&mut client, &expected).await;
+}
+
+#[test]
+fn include_absent_undoes_shorter_ttls_and_no_trim() {
+    check_rule("trim_has_no_entry", Parameters::new(1), undo_shorter_ttls);
+}
+
+async fn rename_keys(world: Arc<World>) {
+    let (mut client, tool) = start_cluster(&world).await;
+    run_commands(&mut client, "SET t:{a} 1; SET t:{b} 1; SET other{b} 2").await;
+    let snapshot_id = tool.create_snapshot().await.unwrap();
+    run_commands(&mut client, "SET new{a} 2; RENAME new{a} t:{a}").await;
+    run_commands(&mut client, "RENAME other{b} new{b}; RENAME new{b} t:{b}").await;
+    let options = RestoreOptions { snapshot_id, prefix: b"t:".into(), ..Default::default() };
+    let summary = tool.admin.apply_restore(&options, &tool).await.unwrap();
+    assert_counts(&summary, &[(KeyOutcome::Restored, 1), (KeyOutcome::Moved, 1)]);
+    assert_values(&mut client, &[("t:{a}", Some("1")), ("t:{b}", Some("2"))]).await;
+}
+
+#[test]
+fn rename_is_undone_unless_it_moved_data_of_the_snapshot() {
+    check_scenario(create_churn_parameters(1), rename_keys);
+}
