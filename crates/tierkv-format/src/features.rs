@@ -51,12 +51,14 @@ impl Feature {
         Self::EraseBlocks,
         Self::Collections,
         Self::OpenMigrations,
+        Self::Snapshots,
         Self::Scripts,
         Self::ReplicaFeed,
+        Self::PrefixDrops,
         Self::ReplicaReads,
     ];
     /// The features that this release reads, but that only tests enable.
-    pub const UNSTABLE: &[Self] = &[Self::Snapshots, Self::PrefixDrops, Self::Backup];
+    pub const UNSTABLE: &[Self] = &[Self::Backup];
 }
 
 /// The empty set is format version 1, and any other set is version 2.

@@ -7,17 +7,16 @@ use tierkv_format::barrier::{ScheduleEntry, StoredSchedule};
 const MAX_ENTRY_COUNT: usize = 4;
 /// Each snapshot can add a run to every lookup.
 pub(super) const MAX_SCHEDULED_COUNT: usize = 32;
-const HOUR_MS: u64 = 3_600_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SnapshotSchedule([ScheduleEntry; MAX_ENTRY_COUNT]);
 
+/// A schedule lets a user undo a bad job without a manual snapshot. It is off, because its cost in
+/// fetch p99 at full size is not shown to be below 10%. Turn it on where the SSDs and CPUs have
+/// room for 44% more compaction. See `journal/snapshots.md`.
 impl Default for SnapshotSchedule {
     fn default() -> Self {
-        Self::from_entries([(1, 3), (6, 24), (24, 84)].map(|(interval, lifetime)| ScheduleEntry {
-            interval_ms: interval * HOUR_MS,
-            lifetime_ms: lifetime * HOUR_MS,
-        }))
+        Self::from_entries([])
     }
 }
 
@@ -100,6 +99,8 @@ impl std::fmt::Display for SnapshotSchedule {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    const HOUR_MS: u64 = 3_600_000;
 
     #[test]
     fn snapshot_of_several_entries_gets_the_longest_lifetime() {

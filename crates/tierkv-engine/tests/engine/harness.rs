@@ -52,9 +52,7 @@ impl Cluster {
             &env,
             &backend.create_store(&env),
             namespace_count,
-            tierkv_format::FeatureSet::STABLE.union(tierkv_format::FeatureSet::from_features(&[
-                tierkv_format::Feature::PrefixDrops,
-            ])),
+            tierkv_format::FeatureSet::STABLE,
         )
         .await
         .unwrap();

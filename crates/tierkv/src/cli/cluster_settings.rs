@@ -85,7 +85,7 @@ pub struct ConfigureArgs {
     location: StoreOptions,
     #[command(flatten)]
     settings: ClusterSettingOptions,
-    /// Scheduled snapshots, as INTERVAL:LIFETIME pairs separated by commas, or off [default: 1h:3h,6h:24h,24h:84h]
+    /// Scheduled snapshots, as INTERVAL:LIFETIME pairs such as 1h:3h,6h:24h,24h:84h, or off [default: off]
     #[arg(long, help_heading = "Cluster-wide", value_name = "SCHEDULE")]
     snapshots: Option<SnapshotSchedule>,
 }
