@@ -53,7 +53,7 @@ async fn check_counter(
         let reply =
             match !is_write && client.world.parameters.has_replicas && client.random.draw_flag(0.5)
             {
-                true => read_from_replica(&client.world, vec![key.clone()]).await,
+                true => read_from_replica(&client.world, &command).await,
                 false => client.send_command(tag, &command).await,
             };
         let value = match reply {
