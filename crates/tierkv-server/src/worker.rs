@@ -215,17 +215,22 @@ impl Worker {
             Ok(Err(_)) => WriteError::NotOwner,
             Err(_) => return Err(Failure::for_commit_timeout(commit.has_own_write)),
         };
-        Err(self.convert_write_error(guard, error).await)
+        Err(self.convert_write_error(guard, error, commit.deadline).await)
     }
 
+    /// The time that the request has waited for its `commit_deadline` counts against `hold_timeout`.
     pub(crate) async fn convert_write_error(
         &self,
         guard: &NamespaceGuard,
         error: WriteError,
+        commit_deadline: Instant,
     ) -> Failure {
         match error {
             WriteError::NotOwner => {
-                Failure::Redirect(self.find_redirect(guard.get_namespace().get_id()).await)
+                let start_time = commit_deadline - self.server.config.write_timeout.get();
+                Failure::Redirect(
+                    self.find_redirect_since(guard.get_namespace().get_id(), start_time).await,
+                )
             }
             WriteError::QueueFull => Failure::WriteQueueFull,
             WriteError::Erased => Failure::Erased,

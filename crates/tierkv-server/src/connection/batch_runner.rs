@@ -16,6 +16,7 @@ use super::limits::{
     try_reserve_whole_step,
 };
 use super::load_window::LoadWindow;
+use super::lookahead::Lookahead;
 use super::read_scheduler::ReadTurn;
 use super::reader::Reader;
 use super::request_batch::RequestBatch;
@@ -64,6 +65,7 @@ pub(super) struct BatchRunner {
     hold_start_time: Option<Instant>,
     /// The consecutive commands that bypassed the limits. The write gate counts only those that reach it.
     continuation_count: u32,
+    lookahead: Lookahead,
     /// The size of the replies to a recent large batch.
     expected_reply_bytes: usize,
     batch_start_time: Instant,
@@ -85,6 +87,7 @@ impl BatchRunner {
             stall: Stall::Input,
             hold_start_time: None,
             continuation_count: 0,
+            lookahead: Lookahead::default(),
             expected_reply_bytes: 0,
             batch_start_time: now,
             last_command_time: now,
@@ -173,7 +176,13 @@ impl BatchRunner {
         self.hold_start_time
             .into_iter()
             .for_each(|time| session.router.record_hold(time..start_time));
-        self.stall = self.run_requests(context, session, reader, transport, ticket, budget);
+        let is_output_full = budget.unsent_bytes >= budget.limits.unsent_bytes;
+        session.reply_gate.is_output_full = is_output_full;
+        self.lookahead.begin_batch(is_output_full, &session.replies);
+        self.stall = match self.run_requests(context, session, reader, transport, ticket, budget) {
+            Stall::Commands if is_output_full => Stall::Output,
+            stall => stall,
+        };
         let arrival_time = reader.get_latency_start_time();
         let reply_bytes =
             (session.replies.get_reply_bytes() - old_reply_bytes).min(REPLY_BYTES_PER_STEP);
@@ -226,15 +235,13 @@ impl BatchRunner {
         ticket: RoundTicket,
         Budget { mut limits, unsent_bytes }: Budget,
     ) -> Stall {
-        // Only running its commands frees a large input buffer, and each commit can release this many replies.
-        let reply_bytes = limits.reply_bytes.max((reader.get_size_bytes() / 4).min(512 << 10));
         let ((input, arrivals), start_time) = (reader.get_requests(), self.batch_start_time);
         input.restart_prefetch();
         let server = &self.worker.server;
         let cache_guard = server.engine.get_row_cache().pin();
         let routes = self.worker.routes.get_route_snapshot();
         let prefetcher = CpuPrefetcher { server, cache_guard: &cache_guard, routes };
-        let mut max_reply_bytes = reply_bytes.saturating_sub(unsent_bytes);
+        let mut max_reply_bytes = limits.reply_bytes.saturating_sub(unsent_bytes);
         let mut step = Step::new(start_time, &session.replies);
         let backlog = self.backlog;
         let create_batch =
@@ -261,20 +268,21 @@ impl BatchRunner {
             let cost = session.replies.get_running_cost();
             if is_continuation {
                 // A delay could let the deadline pass between an `HSET` and its `EXPIRE`.
-            } else if unsent_bytes >= limits.unsent_bytes {
-                return Stall::Output;
             } else if step.is_full(&session.replies)
-                || session.replies.get_reply_bytes() >= max_reply_bytes
+                || match (&session.proxy, session.reply_gate.is_output_full) {
+                    (None, true) => true,
+                    (Some(_), true) => !self.lookahead.has_room(&limits, &session.replies),
+                    (None, false) => session.replies.get_reply_bytes() >= max_reply_bytes,
+                    (Some(proxy), false) => proxy
+                        .forwarder
+                        .lacks_credit(session.replies.get_reply_bytes(), max_reply_bytes),
+                }
                 || (session.replies.get_entry_count() >= limits.unanswered_command_count
                     && !(write.is_some()
                         && may_start_late_write(&batch, session.replies.get_entry_count())))
                 || cost.request_bytes >= limits.request_bytes
                 || cost.read_count >= limits.read_count
-                || session.proxy.as_ref().is_some_and(|proxy| {
-                    proxy
-                        .forwarder
-                        .is_full(&limits, session.replies.get_reply_bytes() + unsent_bytes)
-                })
+                || session.proxy.as_ref().is_some_and(|proxy| proxy.forwarder.is_full(&limits))
             {
                 break;
             }
@@ -349,6 +357,9 @@ impl BatchRunner {
                 Next::Blank => step.record_skipped_request(),
             }
             input.consume_request();
+            if session.reply_gate.is_output_full {
+                self.lookahead.record_command(&session.replies);
+            }
             self.continuation_count = if is_continuation { self.continuation_count + 1 } else { 0 };
             if session.is_closing || input.get_length() == 0 {
                 return Stall::Input;

@@ -18,6 +18,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(5);
 #[derive(Default)]
 pub(crate) struct ReplyGate {
     is_closed: bool,
+    /// The client has not read its replies, so a command that returns data must wait for credit (F8).
+    pub is_output_full: bool,
     /// What remains of the credit of a forwarded batch.
     pub credit_bytes: Option<usize>,
     /// The connection's own part of the client buffers. It does not count, because one reply may

@@ -20,8 +20,6 @@ pub(crate) struct RequestBatch {
     pub deadline: Instant,
     /// A started write gets `INDETERMINATE` at this time. However long it waited, it has time to commit.
     pub commit_deadline: Instant,
-    /// A read that waits for the commit of an earlier write fails at this time.
-    pub queued_read_deadline: Instant,
     /// The wait before `start_time`, which shortens loads and the wait for an owner.
     pub backlog: Backlog,
     pub ticket: RoundTicket,
@@ -48,13 +46,22 @@ impl RequestBatch {
             arrival,
             deadline,
             commit_deadline,
-            queued_read_deadline: start_time + write_timeout,
             backlog,
             ticket,
             admission,
             time,
             write_timing,
         }
+    }
+
+    /// Returns when a read fails that waits for a commit. It outlasts the `commit_deadline` of its
+    /// connection's earlier writes only by the time that a late write would get.
+    #[inline]
+    pub fn get_queued_read_deadline(&self, commit_deadline: Option<Instant>) -> Instant {
+        let write_timeout = self.deadline - self.arrival.time;
+        let (min_time, max_time) =
+            (self.start_time + write_timeout / 3, self.start_time + write_timeout);
+        commit_deadline.map_or(max_time, |deadline| deadline.clamp(min_time, max_time))
     }
 
     /// Returns whether its writes have waited for a quarter of `write_timeout`.

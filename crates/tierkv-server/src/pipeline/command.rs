@@ -55,6 +55,8 @@ pub(crate) struct Command<T> {
     pub predecessor: Option<CommandNumber>,
     /// That of the latest attempt.
     pub refusal: Option<Refusal>,
+    /// How often an owner has refused it while it was the first unfinished command.
+    pub(super) leading_refusal_count: u8,
     pub(super) admission_time: Instant,
     pub(super) state: State,
     /// The reserved size of the reply while it is sent. Otherwise the size that it needs, if that is known.
@@ -75,6 +77,7 @@ impl<T> Command<T> {
             epoch: 0,
             predecessor: None,
             refusal: None,
+            leading_refusal_count: 0,
             admission_time,
             state: State::Waiting,
             credit_bytes: 0,

@@ -13,10 +13,13 @@ const ROUTE_TIMEOUT: Duration = Duration::from_secs(2);
 const ROUTE_GRACE_PERIOD: Duration = Duration::from_millis(300);
 /// The time that an owner has to answer from its cache, even past the read's deadline.
 const RESPONSE_GRACE_PERIOD: Duration = Duration::from_millis(130);
-/// The same past `CLIENT READTIMEOUT`. Two round trips are added to both.
+/// The same past `CLIENT READTIMEOUT`, and for each link's first late attempt behind a read that has timed out.
+/// Two round trips are added to both.
 const CLIENT_GRACE_PERIOD: Duration = Duration::from_millis(9);
 /// Attempts that find no owner belong to one period unless they are this far apart.
 const MAX_RETRY_GAP: Duration = Duration::from_millis(500);
+/// A late read may need one more attempt each to learn its epoch, its reply size and the witnesses.
+const MAX_REFUSAL_COUNT: u8 = 3;
 const MIN_BACKOFF: Duration = Duration::from_millis(1);
 pub(super) const MAX_BACKOFF: Duration = Duration::from_millis(10);
 
@@ -70,7 +73,9 @@ impl<T> Pipeline<T> {
 
     #[inline]
     pub(super) fn expire_route_failure(&mut self, now: Instant) {
-        self.route_failure_time.take_if(|time| now > *time + ROUTE_TIMEOUT);
+        if self.route_failure_time.take_if(|time| now > *time + ROUTE_TIMEOUT).is_some() {
+            self.silent_link_ids.clear();
+        }
     }
 
     /// Returns the error of a waiting command whose latest refusal is final at `now`. A write that some
@@ -86,7 +91,13 @@ impl<T> Pipeline<T> {
             Refusal::NoOwner { .. } if command.access.is_write() => return None,
             Refusal::NoOwner { .. } | Refusal::Unreachable => Failure::NoOwner,
             Refusal::NoMemory => Failure::ClientBuffersFull,
-            _ => return None,
+            _ if command.access.is_write()
+                || command.leading_refusal_count <= MAX_REFUSAL_COUNT =>
+            {
+                return None;
+            }
+            Refusal::NoCredit { .. } => Failure::ClientBuffersFull,
+            _ => Failure::Overdue,
         };
         let timeout = match command.access {
             Access::PlainRead if is_bug_planted("late_read_deadline") => 2 * ROUTE_TIMEOUT,
@@ -123,11 +134,17 @@ impl<T> Pipeline<T> {
         };
         let start_time = self.get_start_time(self.first_number + index as u64);
         let Some(stream) = stream else { return Some(start_time + timeout + grace_period) };
-        let deadline = match stream.has_write || command.state == State::Waiting {
-            true => start_time.max(stream.progress_time) + timeout,
-            false => stream.progress_time.max(start_time + timeout),
+        let deadline = if stream.has_write || command.state == State::Waiting {
+            start_time.max(stream.progress_time) + timeout + grace_period
+        } else if self.route_failure_time.is_some() && !stream.has_progress {
+            if self.silent_link_ids.contains(&stream.link_id) {
+                return Some(start_time + timeout + grace_period + 2 * stream.round_trip_time);
+            }
+            (start_time + timeout + grace_period).max(stream.progress_time + CLIENT_GRACE_PERIOD)
+        } else {
+            stream.progress_time.max(start_time + timeout) + grace_period
         };
-        Some(deadline + grace_period + 2 * stream.round_trip_time)
+        Some(deadline + 2 * stream.round_trip_time)
     }
 
     /// Fails the leading reads whose owners have not answered in time.
@@ -147,10 +164,12 @@ impl<T> Pipeline<T> {
             };
             if self.commands[index].client_timeout_us.is_none() {
                 self.route_failure_time = Some(now);
+                let link_id = self.streams[stream_index as usize].link_id;
+                if !self.silent_link_ids.contains(&link_id) {
+                    self.silent_link_ids.push(link_id);
+                }
             }
-            // A timeout is no progress of the stream.
-            let progress_time = self.streams[stream_index as usize].progress_time;
-            self.try_finish_command(number, false, progress_time);
+            self.try_finish_command(number, false, now);
             self.failures.push_back((number, Failure::Overdue));
         }
     }

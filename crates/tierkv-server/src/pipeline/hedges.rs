@@ -117,11 +117,10 @@ impl<T> Pipeline<T> {
 
     /// Records that a replica has answered the first unfinished command of its slot. Then the caller
     /// repeats those of [`Self::list_outdated_commands`].
-    pub fn finish_hedged_read(&mut self, number: CommandNumber, now: Instant) {
-        if let State::Sent(index) = self.get_command(number).state {
+    pub fn finish_hedged_read(&mut self, number: CommandNumber) {
+        if let State::Sent(_) = self.get_command(number).state {
             // It is no progress of the stream.
-            let stream = self.streams.get(index as usize);
-            self.end_flight(number, stream.map_or(now, |stream| stream.progress_time));
+            self.end_flight(number, None);
             self.leave_slot(number, |slot| slot.sent_count -= 1);
         } else {
             self.remove_waiting(number);

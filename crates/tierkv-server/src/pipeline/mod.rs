@@ -70,8 +70,10 @@ struct Stream {
     has_write: bool,
     /// Commands may join it after its first batch.
     is_open: bool,
-    /// Its creation, or its latest outcome.
+    /// Its creation, or its latest outcome other than a failed read.
     progress_time: Instant,
+    /// It has had such an outcome.
+    has_progress: bool,
     /// The index of its element of `batches`.
     batch_index: Option<usize>,
 }
@@ -115,6 +117,8 @@ pub(crate) struct Pipeline<T> {
     unrouted_period: Option<Range<Instant>>,
     /// When a command last failed because no owner answered it.
     route_failure_time: Option<Instant>,
+    /// The links on which a read has timed out, while `route_failure_time` is present.
+    silent_link_ids: Vec<u64>,
     /// By slot, the unanswered write that found no owner (F6).
     failed_writes: BTreeMap<u16, CommandNumber>,
     credit: Credit,
@@ -140,6 +144,7 @@ impl<T> Default for Pipeline<T> {
             has_unrouted_command: false,
             unrouted_period: None,
             route_failure_time: None,
+            silent_link_ids: Vec::new(),
             failed_writes: BTreeMap::new(),
             credit: Credit::default(),
             batches: Vec::new(),
@@ -275,14 +280,21 @@ impl<T> Pipeline<T> {
 
     /// Records that the sent command `number` had no effect.
     pub fn refuse_command(&mut self, number: CommandNumber, refusal: Refusal, now: Instant) {
-        self.end_flight(number, now);
-        let command = &mut self.commands[(number - self.first_number) as usize];
+        self.end_flight(number, Some(now));
+        let index = (number - self.first_number) as usize;
+        let is_leading = self.find_first_unfinished() >= index;
+        let command = &mut self.commands[index];
+        command.leading_refusal_count =
+            command.leading_refusal_count.saturating_add(is_leading.into());
         let slot = self.slots.get_mut(&command.slot).expect(SLOT_INVARIANT);
         slot.sent_count -= 1;
+        // A check for a close can end at once, and without a result.
+        let is_overtaken_again =
+            matches!(refusal, Refusal::Overtaken { .. }) && command.refusal == Some(refusal);
         (command.state, command.refusal) = (State::Waiting, Some(refusal));
         if let Refusal::NoCredit { reply_bytes } = refusal {
             command.credit_bytes = reply_bytes;
-        } else if refusal.needs_backoff() {
+        } else if refusal.needs_backoff() || is_overtaken_again {
             slot.start_backoff(now);
         }
         if refusal.is_unrouted() {
@@ -295,7 +307,7 @@ impl<T> Pipeline<T> {
         }
     }
 
-    /// Records the final outcome of the sent command `number`. Returns false if it is a read that must be
+    /// Records the final outcome of the sent command `number`; `may_apply` holds for any reply. Returns false if it is a read that must be
     /// repeated, because an earlier command of its slot will be (F6).
     #[inline]
     pub fn try_finish_command(
@@ -312,7 +324,8 @@ impl<T> Pipeline<T> {
             self.refuse_command(number, Refusal::Retry, now);
             return false;
         }
-        self.end_flight(number, now);
+        // The reads behind a failed one have had as much time as it had.
+        self.end_flight(number, (may_apply || access.is_write()).then_some(now));
         self.leave_slot(number, |slot| {
             slot.sent_count -= 1;
             if access.is_write() {
@@ -348,12 +361,14 @@ impl<T> Pipeline<T> {
 
     /// Removes a sent command from its stream, and frees its credit.
     #[inline]
-    fn end_flight(&mut self, number: CommandNumber, now: Instant) {
+    fn end_flight(&mut self, number: CommandNumber, progress_time: Option<Instant>) {
         let command = &mut self.commands[(number - self.first_number) as usize];
         let State::Sent(index) = command.state else { unreachable!("the command is not sent") };
         self.credit.reserved_bytes -= std::mem::take(&mut command.credit_bytes) as usize;
         if let Some(stream) = self.streams.get_mut(index as usize) {
-            (stream.sent_count, stream.progress_time) = (stream.sent_count - 1, now);
+            stream.sent_count -= 1;
+            stream.progress_time = progress_time.unwrap_or(stream.progress_time);
+            stream.has_progress |= progress_time.is_some();
             stream.has_write |= command.access.is_write();
             if stream.sent_count == 0 {
                 self.streams.remove(index as usize);

@@ -94,6 +94,12 @@ impl<T> Pipeline<T> {
             self.credit.urgent_end_number = *self.waiting.iter().rfind(is_write).unwrap_or(&0);
         }
         self.credit.is_exhausted = false;
+        if is_bug_planted("repeat_behind_later_commands")
+            && let Some(&number) = self.waiting.last()
+            && self.try_dispatch(number, environment)
+        {
+            self.remove_waiting(number);
+        }
         let mut next_number = 0;
         while let Some(&number) = self.waiting.range(next_number..).next()
             && (is_complete || !self.credit.is_exhausted)
@@ -279,6 +285,7 @@ impl<T> Pipeline<T> {
             has_write: false,
             is_open: has_streams,
             progress_time: now,
+            has_progress: false,
             batch_index: None,
         }) as u32
     }

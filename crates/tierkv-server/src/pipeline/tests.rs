@@ -13,6 +13,8 @@ const MAX_REPLY_BYTES: u32 = 3000;
 struct Node {
     random: StdRng,
     now: Instant,
+    /// Defaults to `now`.
+    progress_time: Option<Instant>,
     /// The probability of each refusal.
     fault_probability: f64,
     credit_bytes: usize,
@@ -25,7 +27,7 @@ impl Environment<u64> for Node {
     }
 
     fn get_progress_time(&self) -> Instant {
-        self.now
+        self.progress_time.unwrap_or(self.now)
     }
 
     fn get_read_timeout(&self) -> Duration {
@@ -87,6 +89,7 @@ impl Run {
         let node = Node {
             random: StdRng::seed_from_u64(seed),
             now: Instant::now(),
+            progress_time: None,
             fault_probability,
             credit_bytes,
         };
@@ -286,4 +289,59 @@ fn wait_for_credit_does_not_restore_the_time_without_an_owner() {
         let elapsed = run.node.now - run.pipeline.get_start_time(0);
         assert_eq!(elapsed, Duration::from_millis(unrouted_ms));
     }
+}
+
+#[test]
+fn read_that_its_owner_keeps_refusing_fails_at_its_deadline() {
+    let refusals = [Refusal::NoCredit { reply_bytes: 1000 }, Refusal::Retry];
+    for (access, timeout_ms) in [(Access::PlainRead, 1800), (Access::Query, 2000)] {
+        for refusal in refusals {
+            let mut run = Run::new(0, 0.0, 1 << 20);
+            let deadline = run.node.now + Duration::from_millis(timeout_ms);
+            run.add_command(0, access);
+            run.dispatch_commands();
+            while !run.pipeline.is_empty() {
+                assert!(run.node.now < deadline, "{access:?} is repeated after {refusal:?}");
+                run.outcomes.clear();
+                run.node.now += Duration::from_millis(100);
+                run.pipeline.refuse_command(0, refusal, run.node.now);
+                // The connection makes no progress.
+                run.node.progress_time = Some(deadline - Duration::from_millis(timeout_ms));
+                run.dispatch_commands();
+            }
+            assert_eq!(run.node.now, deadline);
+            assert!(matches!(run.results[0].1, Some(Err(_))));
+        }
+    }
+}
+
+#[test]
+fn write_that_is_overtaken_again_waits_before_its_next_attempt() {
+    let mut run = Run::new(0, 0.0, 0);
+    run.add_command(0, Access::Write);
+    for _ in 0..2 {
+        run.pipeline.dispatch_commands(&mut run.node);
+        run.pipeline.take_batch().expect("the write was sent");
+        run.pipeline.refuse_command(0, Refusal::Overtaken { needs_hold: false }, run.node.now);
+    }
+    run.pipeline.dispatch_commands(&mut run.node);
+    assert!(run.pipeline.take_batch().is_none());
+    run.finish_commands();
+    assert_eq!(run.logs[0], [0]);
+}
+
+/// Each read has credit only once the previous one has ended, and no owner answers.
+#[test]
+fn late_attempts_at_silent_owners_do_not_add_up() {
+    let mut run = Run::new(0, 0.0, 0);
+    let start_time = run.node.now;
+    run.node.progress_time = Some(start_time);
+    (0..100).for_each(|index| run.add_command(index % SLOT_COUNT, Access::PlainRead));
+    while !run.pipeline.is_empty() {
+        run.dispatch_commands();
+        run.outcomes.clear();
+        let deadline = run.pipeline.get_next_deadline(READ_TIMEOUT);
+        run.node.now = run.node.now.max(deadline.unwrap_or(start_time));
+    }
+    assert!(run.node.now - start_time < Duration::from_secs(2), "{:?}", run.node.now - start_time);
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tierkv_server::Port;
+use tierkv_store::{Fault, FaultRule};
 use tokio::time::{Instant, sleep};
 
 use crate::harness::{Deployment, Node};
@@ -81,29 +82,34 @@ async fn increment_of_a_closed_connection_keeps_its_expiry() {
 
 #[tokio::test(start_paused = true)]
 async fn refused_writes_of_the_last_written_key_obey_the_limit_on_unread_replies() {
-    let [node] = Deployment::default().start_nodes().await;
-    let mut client = node.connect();
-    client.call("SET k 1").await;
-    // The errors exceed 8 MiB, so the write behind them must wait for the client.
-    client.send(&vec!["ONCE k id"; 500_000]).await;
-    client.send(&["SET k 2"]).await;
-    sleep(Duration::from_millis(500)).await;
-    assert_eq!(node.connect().call("GET k").await, "$1");
+    for port in PORTS {
+        let [node] = Deployment::default().start_nodes().await;
+        let mut client = node.connect_to_port(port);
+        client.call("SET k 1").await;
+        // The errors exceed 8 MiB, so the write behind them must wait for the client.
+        client.send(&vec!["ONCE k id"; 500_000]).await;
+        client.send(&["SET k 2"]).await;
+        sleep(Duration::from_millis(500)).await;
+        assert_eq!(node.connect().call("GET k").await, "$1", "{port:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn unread_replies_do_not_separate_a_write_from_an_expiry_with_a_request_id() {
-    let [entry, owner] = Deployment::default().start_nodes().await;
-    let (key, mut client) = (owner.find_owned_key(), entry.connect_to_port(Port::Proxy));
-    client.call(&format!("SETRANGE {key}large {} x", 9 << 20)).await;
-    client
-        .send(&[format!("GETSET {key}large small"), format!("ONCE {key} first SET {key} 1")])
-        .await;
-    sleep(Duration::from_millis(500)).await;
-    client.send(&[format!("ONCE {key} second EXPIRE {key} 900")]).await;
-    sleep(Duration::from_secs(1)).await;
-    let ttl = owner.connect().call(&format!("TTL {key}")).await;
-    assert!(ttl.starts_with(":8"), "{ttl}");
+    for entry_index in 0..2 {
+        let nodes: [Node; 2] = Deployment::default().start_nodes().await;
+        let key = nodes[0].find_owned_key();
+        let mut client = nodes[entry_index].connect_to_port(Port::Proxy);
+        client.call(&format!("SETRANGE {key}large {} x", 9 << 20)).await;
+        client
+            .send(&[format!("GETSET {key}large small"), format!("ONCE {key} first SET {key} 1")])
+            .await;
+        sleep(Duration::from_millis(500)).await;
+        client.send(&[format!("ONCE {key} second EXPIRE {key} 900")]).await;
+        sleep(Duration::from_secs(1)).await;
+        let ttl = nodes[0].connect().call(&format!("TTL {key}")).await;
+        assert!(ttl.starts_with(":8"), "{ttl} through node {entry_index}");
+    }
 }
 
 /// The thread stops between the two commands, so it reads the `EXPIRE` after that one's deadline.
@@ -157,18 +163,34 @@ async fn full_queue_takes_each_expiry_that_directly_follows_its_write() {
 
 #[tokio::test(start_paused = true)]
 async fn outage_does_not_separate_an_mset_from_the_expiry_of_each_key() {
-    let [node] = Deployment::default().start_nodes().await;
-    let mut client = node.connect_to_port(Port::Proxy);
-    node.cut_off_store();
-    client.send(&["MSET {0}first 1 0 1"]).await;
-    sleep(Duration::from_millis(2)).await;
-    let commands =
-        ["SET {0}second 1", "EXPIRE {0}first 900", "EXPIRE 0 900", "EXPIRE {0}second 900"];
-    client.send(&commands).await;
-    let replies = client.receive_replies(5).await;
-    assert!(replies.iter().all(|reply| reply.starts_with("-INDETERMINATE")), "{replies:?}");
-    let ttls = read_final_ttls(&node, 1).await;
-    assert!(ttls[0].starts_with(":8"), "{ttls:?}");
+    for (entry_index, is_queue_full) in [(0, false), (0, true), (1, false), (1, true)] {
+        let mut deployment = Deployment::default();
+        deployment.engine_config.write_queue_bytes = 64 << 10;
+        let nodes: [Node; 2] = deployment.start_nodes().await;
+        let tag = nodes[0].find_owned_key();
+        let mut client = nodes[entry_index].connect_to_port(Port::Proxy);
+        assert_eq!(client.call(&format!("GET {tag}")).await, "$null");
+        deployment.backend.set_faults([FaultRule::new(Fault::Unavailable)]);
+        client.send(&[format!("MSET {tag}first 1 {tag} 1")]).await;
+        sleep(Duration::from_millis(2)).await;
+        let _writer = if is_queue_full { Some(nodes[0].fill_write_queue().await) } else { None };
+        let commands = ["SET #second 1", "EXPIRE #first 900", "EXPIRE # 900", "EXPIRE #second 900"];
+        client.send(&commands.map(|command| command.replace('#', &tag))).await;
+        let replies = client.receive_replies(5).await;
+        let codes = Vec::from_iter(replies.iter().filter_map(|reply| reply.split(' ').next()));
+        let mut expected = ["-INDETERMINATE"; 5];
+        if is_queue_full {
+            (expected[1], expected[4]) = ("-OOM", ":0");
+        }
+        assert_eq!(codes, expected, "node {entry_index}");
+        deployment.backend.set_faults([]);
+        sleep(Duration::from_secs(30)).await;
+        let reads = ["", "first", "second"].map(|suffix| format!("TTL {tag}{suffix}"));
+        let ttls = client.run_pipeline(&reads).await;
+        let prefixes = Vec::from_iter(ttls.iter().map(|ttl| &ttl[..2]));
+        assert_eq!(prefixes, [":8", ":8", if is_queue_full { ":-" } else { ":8" }], "{ttls:?}");
+        assert!(!is_queue_full || ttls[2] == ":-2", "{ttls:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -235,4 +257,21 @@ async fn outage_leaves_no_row_of_a_pipeline_without_its_expiry() {
         }
     }
     assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+/// The write waits for credit until it is too old, and its expiry command would still be in time.
+#[tokio::test(start_paused = true)]
+async fn expiry_does_not_apply_behind_a_write_that_became_too_old() {
+    let mut deployment = Deployment::default();
+    deployment.server_config.client_buffer_bytes = 20 << 20;
+    let [node] = deployment.start_nodes().await;
+    let mut client = node.connect_to_port(Port::Proxy);
+    client.run_pipeline(&[&format!("SETRANGE large {} x", 11 << 20), "SET 0 old"]).await;
+    client.send(&["GET large"]).await;
+    sleep(Duration::from_millis(500)).await;
+    client.send(&["GETSET 0 new", "EXPIRE 0 900"]).await;
+    sleep(Duration::from_millis(3200)).await;
+    let replies = client.receive_replies(3).await.split_off(1);
+    assert!(replies.iter().all(|reply| reply.starts_with("-UNAVAILABLE")), "{replies:?}");
+    assert_eq!(node.connect().run_pipeline(&["GET 0", "TTL 0"]).await, ["$old", ":-1"]);
 }

@@ -390,16 +390,11 @@ async fn long_endpoint_pipeline_is_held_again_after_an_earlier_hold_has_timed_ou
     };
     let (replies, ()) = tokio::join!(read_slowly, async {
         interrupt_namespace(2500).await;
-        sleep(Duration::from_secs(3)).await;
-        let count_errors = || node.server.get_statistics().errors_total_by_code["UNAVAILABLE"];
-        let error_count = count_errors();
-        sleep(Duration::from_secs(12)).await;
+        sleep(Duration::from_secs(15)).await;
         interrupt_namespace(500).await;
-        // The next takeover has a random delay, and can outlast the hold of 1.8 s.
-        sleep(Duration::from_millis(1290)).await;
-        assert_eq!(count_errors(), error_count);
     });
-    assert!(replies[0].starts_with('-') && replies[STEP_COUNT - 1] == "$null");
+    let last_error_index = replies.iter().rposition(|reply| reply.starts_with('-')).unwrap();
+    assert!(last_error_index < 200, "{last_error_index}: {}", replies[last_error_index]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -173,6 +173,17 @@ impl Node {
             .unwrap()
     }
 
+    /// Fills a write queue of 64 KiB while the store is cut off. Returns the connection of those writes.
+    pub async fn fill_write_queue(&self) -> Client {
+        let (mut client, key) = (self.connect(), self.find_owned_key());
+        // The first write that fits leaves no room, so flow control delays none of them.
+        let writes =
+            (1..=64).rev().map(|size_kib| format!("SETRANGE {key}{size_kib} {} x", size_kib << 10));
+        client.send(&Vec::from_iter(writes)).await;
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        client
+    }
+
     pub fn cut_off_store(&self) {
         self.backend.set_client_faults([FaultRule::new(Fault::Unavailable)]);
     }

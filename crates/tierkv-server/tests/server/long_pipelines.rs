@@ -7,10 +7,10 @@ use std::time::Duration;
 use tierkv_runtime::instrument::plant_bug;
 use tierkv_server::{Port, ServerConfig};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::client::{CLOSED, encode_commands};
-use crate::harness::{Deployment, Node, start_single_node};
+use crate::harness::{Deployment, Node, STORE_LATENCY, start_single_node};
 
 const PORTS: [Port; 2] = [Port::Cluster, Port::Proxy];
 
@@ -78,6 +78,35 @@ async fn replies_to_a_pipeline_beyond_the_buffers_state_which_transactions_appli
         let applied_count = results.iter().filter(|reply| reply.starts_with("*[:")).count();
         assert_eq!(node.connect().call("GET key").await, format!("${}", 2 * applied_count));
         assert_eq!(client.receive().await, CLOSED);
+    }
+}
+
+/// The input buffer grows while the client pauses, and then restricts the limits of its own connection.
+#[tokio::test(start_paused = true)]
+async fn writes_between_large_replies_share_their_commits_after_their_input_has_filled_the_buffers()
+{
+    const PAIR_COUNT: usize = 300;
+    for entry_index in 0..2 {
+        let mut deployment = Deployment::default();
+        deployment.server_config.client_buffer_bytes = 2700 << 10;
+        let nodes: [Node; 2] = deployment.start_nodes().await;
+        let pair = [format!("INCR {}", nodes[0].find_owned_key()), format!("ECHO {:030000}", 0)];
+        let (reader, mut writer) =
+            tokio::io::split(nodes[entry_index].connect_to_port(Port::Proxy).0);
+        let input = encode_commands(&pair).repeat(PAIR_COUNT);
+        let receive_replies = async {
+            sleep(Duration::from_millis(500)).await;
+            let mut lines = BufReader::new(reader).lines();
+            for count in 1..=PAIR_COUNT {
+                assert_eq!(lines.next_line().await.unwrap().unwrap(), format!(":{count}"));
+                assert_eq!(lines.next_line().await.unwrap().unwrap(), "$30000");
+                lines.next_line().await.unwrap();
+            }
+        };
+        let start_time = Instant::now();
+        tokio::join!(writer.write_all(&input), receive_replies).0.unwrap();
+        let elapsed = start_time.elapsed();
+        assert!(elapsed < PAIR_COUNT as u32 * STORE_LATENCY, "node {entry_index}: {elapsed:?}");
     }
 }
 
@@ -178,4 +207,39 @@ async fn rest_of_an_abandoned_backlog_is_refused_after_the_write_gate_reopens() 
         let expected = if is_abandoned { ":0" } else { ":1" };
         assert_eq!(node.connect().call("EXISTS key").await, expected, "{port:?}");
     }
+}
+
+/// It needs the real clock, which ends a step. On a slower machine, each step has fewer reads.
+#[tokio::test(start_paused = true)]
+async fn pipeline_of_slow_reads_yields_to_other_tasks() {
+    const READ_COUNT: usize = 40;
+    let nodes: [Node; 2] = Deployment::default().start_nodes().await;
+    let key = nodes[0].find_owned_key();
+    let members = Vec::from_iter((0..30_000).map(|member| member.to_string())).join(" ");
+    assert_eq!(nodes[0].connect().call(&format!("SADD {key} {members}")).await, ":30000");
+    let commands = vec![format!("SINTERCARD 2 {key} {key}"); READ_COUNT];
+    tokio::time::resume();
+    for (entry_index, port) in [(0, Port::Cluster), (0, Port::Proxy), (1, Port::Proxy)] {
+        let mut client = nodes[entry_index].connect_to_port(port);
+        let (start_time, mut max_gap) = (get_thread_cpu_time(), Duration::ZERO);
+        let measure_gaps = async {
+            loop {
+                let yield_time = get_thread_cpu_time();
+                tokio::task::yield_now().await;
+                max_gap = max_gap.max(get_thread_cpu_time() - yield_time);
+            }
+        };
+        let replies = tokio::select! {
+            biased;
+            () = measure_gaps => unreachable!(),
+            replies = client.run_pipeline(&commands) => replies,
+        };
+        assert_eq!(replies[0], ":30000");
+        let total = get_thread_cpu_time() - start_time;
+        assert!(max_gap < total / 2, "node {entry_index}, {port:?}: {max_gap:?} of {total:?}");
+    }
+}
+
+fn get_thread_cpu_time() -> Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap()
 }

@@ -221,15 +221,17 @@ async fn read_behind_an_unanswered_write_is_counted_on_both_ports() {
     let (nodes, _) = start_cluster(ServerConfig::default()).await;
     let key = nodes[0].find_owned_key();
     let commands = [format!("SET {key}1 value"), format!("GET {key}2")];
-    for (port, expected_count) in [(Port::Cluster, 1), (Port::Proxy, 2)] {
-        let mut client = nodes[0].connect_to_port(port);
+    for (node, port, expected_count) in
+        [(&nodes[0], Port::Cluster, 1), (&nodes[0], Port::Proxy, 2), (&nodes[1], Port::Proxy, 1)]
+    {
+        let mut client = node.connect_to_port(port);
         client.run_pipeline(&commands).await;
         for command in &commands {
             client.send(&[command]).await;
             sleep(Duration::from_millis(1)).await;
         }
         assert_eq!(client.receive_replies(2).await, ["+OK", "$null"]);
-        let counters = nodes[0].server.get_statistics().counters;
+        let counters = node.server.get_statistics().counters;
         assert_eq!(counters.read_batches_behind_writes_total, expected_count);
     }
 }

@@ -101,8 +101,6 @@ async fn deferred_read_waits_for_the_next_owner() {
     const READ_COUNT: usize = 500;
     let [entry, owner, _other] = start_distant_nodes(&Deployment::default(), 10).await;
     let (key, mut client) = (owner.find_owned_key(), entry.connect_to_port(Port::Proxy));
-    // The row must stay in a log, and the standby's subscription causes a flush.
-    sleep(Duration::from_secs(3)).await;
     client.call(&format!("SETRANGE {key} 300000 x")).await;
     client.send(&vec![format!("GET {key}"); READ_COUNT]).await;
     let receive_replies = async {
@@ -168,6 +166,8 @@ async fn read_in_flight_behind_a_large_reply_waits_for_a_new_link() {
     other.backend.set_client_faults([slow_tables.with_key("/table/")]);
     deployment.network.block_streams(entry.peer_address, owner.peer_address);
     client.send(&[format!("GET {large_key}"), format!("GET {key}")]).await;
+    // The network retransmits every 200 ms, so a later heal can come too late for the 2 s within which
+    // the same read must fail in `read_of_a_silent_owner_beside_a_large_reply_fails_within_two_seconds`.
     sleep(Duration::from_millis(1700)).await;
     deployment.network.heal();
     let replies = client.receive_replies(2).await;
@@ -218,6 +218,7 @@ async fn cold_read_does_not_separate_a_write_from_its_expiry() {
 async fn expiry_behind_a_long_pipeline_fails_none_of_its_reads() {
     let mut deployment = create_cold_deployment();
     deployment.engine_config.memtable_bytes = 4 << 20;
+    deployment.server_config.client_buffer_bytes = 64 << 20;
     let [node] = deployment.start_nodes().await;
     let mut client = node.connect_to_port(Port::Proxy);
     client.run_pipeline(&["SETRANGE {row}cold 100000 x", "SETRANGE {row}filler 5000000 x"]).await;
@@ -296,10 +297,15 @@ async fn pipeline_with_large_replies_waits_once_for_a_missing_owner() {
     assert!(start_time.elapsed() < Duration::from_secs(3), "{:?}", start_time.elapsed());
 }
 
-/// In an outage, one slot gets two writes, a cached read and `later_writes`
-/// `delay_ms` after it, and a last write.
-async fn check_cached_read_behind_second_write(later_writes: &[&str], delay_ms: u64) {
-    let deployment = Deployment::default();
+/// In an outage, one slot gets two writes, a cached read and `later_writes` `delay_ms` after it, and a
+/// last write. If `is_queue_full`, all writes but the first are refused.
+async fn check_cached_read_behind_second_write(
+    later_writes: &[&str],
+    delay_ms: u64,
+    is_queue_full: bool,
+) {
+    let mut deployment = Deployment::default();
+    deployment.engine_config.write_queue_bytes = 64 << 10;
     let [node] = deployment.start_nodes().await;
     let mut client = node.connect_to_port(Port::Proxy);
     client.call("SET cached 1").await;
@@ -307,26 +313,31 @@ async fn check_cached_read_behind_second_write(later_writes: &[&str], delay_ms: 
     let start_time = Instant::now();
     client.send(&["SET {cached}first 1"]).await;
     sleep(Duration::from_millis(100)).await;
+    let _writer = if is_queue_full { Some(node.fill_write_queue().await) } else { None };
     client.send(&["SET {cached}second 1", "GET cached"]).await;
     sleep(Duration::from_millis(delay_ms)).await;
     client.send(later_writes).await;
     sleep(Duration::from_millis(2800 - delay_ms)).await;
     client.send(&["SET {cached}last 1"]).await;
     let replies = client.receive_replies(3).await;
-    assert!(replies[1].starts_with("-INDETERMINATE") && replies[2] == "$1", "{replies:?}");
+    let code = if is_queue_full { "-OOM" } else { "-INDETERMINATE" };
+    assert!(replies[1].starts_with(code) && replies[2] == "$1", "{replies:?}");
     assert!(
         start_time.elapsed() < Duration::from_secs(5),
         "the read took {:?}",
         start_time.elapsed()
     );
-    assert!(client.receive_replies(1).await[0].starts_with("-INDETERMINATE"));
+    assert!(client.receive_replies(1).await[0].starts_with(code));
 }
 
 #[tokio::test(start_paused = true)]
 async fn cached_read_behind_a_second_write_does_not_wait_for_a_later_write() {
-    check_cached_read_behind_second_write(&[], 0).await;
-    for delay_ms in [500, 1700] {
-        check_cached_read_behind_second_write(&["SET {cached}old 1"], delay_ms).await;
+    for is_queue_full in [false, true] {
+        check_cached_read_behind_second_write(&[], 0, is_queue_full).await;
+        for delay_ms in [500, 1700] {
+            check_cached_read_behind_second_write(&["SET {cached}old 1"], delay_ms, is_queue_full)
+                .await;
+        }
     }
 }
 

@@ -65,13 +65,22 @@ async fn reads_that_wait_for_a_queued_renewal_share_one_read_timeout() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn unread_replies_do_not_delay_a_forwarded_write_with_a_small_reply() {
-    let [entry, owner] = Deployment::default().start_nodes().await;
-    let (key, mut client) = (owner.find_owned_key(), entry.connect_to_port(Port::Proxy));
-    client.call(&format!("SETRANGE {key} {ROW_BYTES} x")).await;
-    client.send(&[vec![format!("GET {key}"); 20], vec![format!("DEL {key}")]].concat()).await;
-    sleep(Duration::from_secs(4)).await;
-    assert_eq!(client.receive_replies(21).await[20], ":1");
+async fn unread_replies_do_not_delay_a_write_with_a_small_reply() {
+    for (entry_index, write_delay_ms) in [(0, 0), (0, 500), (1, 0), (1, 500)] {
+        let nodes: [Node; 2] = Deployment::default().start_nodes().await;
+        let key = nodes[0].find_owned_key();
+        let mut client = nodes[entry_index].connect_to_port(Port::Proxy);
+        client.call(&format!("SETRANGE {key} {ROW_BYTES} x")).await;
+        client.send(&vec![format!("GET {key}"); 20]).await;
+        if write_delay_ms > 0 {
+            sleep(Duration::from_millis(write_delay_ms)).await;
+        }
+        client.send(&[format!("DEL {key}")]).await;
+        sleep(Duration::from_secs(4)).await;
+        let replies = client.receive_replies(21).await;
+        assert!(replies[..20].iter().all(|reply| reply.len() > ROW_BYTES));
+        assert_eq!(replies[20], ":1", "node {entry_index}, after {write_delay_ms} ms");
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -156,21 +165,31 @@ async fn pipeline_whose_reads_wait_for_each_write_may_outlast_write_timeout() {
 
 #[tokio::test(start_paused = true)]
 async fn write_behind_another_of_its_slot_in_an_outage_leaves_the_connection_open() {
-    let (node, mut client) = start_node_with_rows(ServerConfig::default(), 0).await;
-    client.call("SET cached 1").await;
-    node.cut_off_store();
-    for command in ["SET {tag}first 1", "SET {tag}second 1", "EXPIRE {tag}second 900"] {
-        client.send(&[command]).await;
+    for (is_queue_full, code) in [(false, "-INDETERMINATE"), (true, "-OOM")] {
+        let mut deployment = Deployment::default();
+        deployment.engine_config.write_queue_bytes = 64 << 10;
+        let [node] = deployment.start_nodes().await;
+        let mut client = node.connect_to_port(Port::Proxy);
+        client.call("SET cached 1").await;
+        node.cut_off_store();
+        client.send(&["SET {tag}first 1"]).await;
         sleep(Duration::from_millis(10)).await;
+        let _writer = if is_queue_full { Some(node.fill_write_queue().await) } else { None };
+        for command in ["SET {tag}second 1", "EXPIRE {tag}second 900"] {
+            client.send(&[command]).await;
+            sleep(Duration::from_millis(10)).await;
+        }
+        let replies = client.receive_replies(3).await;
+        let codes = Vec::from_iter(replies.iter().filter_map(|reply| reply.split(' ').next()));
+        assert_eq!(codes, ["-INDETERMINATE", code, if is_queue_full { ":0" } else { code }]);
+        sleep(Duration::from_secs(2)).await;
+        client.check_pipeline(&[("GET cached", "$1"), ("SET other 1", code)]).await;
+        node.backend.set_client_faults([]);
+        sleep(Duration::from_secs(30)).await;
+        let count = if is_queue_full { ":0" } else { ":1" };
+        let second = ["EXISTS {tag}second", "PERSIST {tag}second"].map(|command| (command, count));
+        client.check_pipeline(&[("GET {tag}first", "$1"), second[0], second[1]]).await;
     }
-    let replies = client.receive_replies(3).await;
-    let codes = Vec::from_iter(replies.iter().filter_map(|reply| reply.split(' ').next()));
-    assert_eq!(codes, ["-INDETERMINATE"; 3]);
-    sleep(Duration::from_secs(2)).await;
-    client.check_pipeline(&[("GET cached", "$1"), ("SET other 1", "-INDETERMINATE")]).await;
-    node.backend.set_client_faults([]);
-    sleep(Duration::from_secs(30)).await;
-    client.check_pipeline(&[("GET {tag}first", "$1"), ("PERSIST {tag}second", ":1")]).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -28,8 +28,6 @@ const LIBRARIES: [(&str, &str); 5] = [
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Pauses divide some pipelines into batches that are in flight together.
 const MEAN_PAUSE_COUNT: f64 = 20.0;
-/// Behind this much input, TCP flow control paces a pipeline, so a commit that times out renews it too (A3).
-const WINDOW_BYTES: usize = 32 << 10;
 /// Replies of this total size can delay the later reads of their pipeline.
 const LARGE_REPLY_BYTES: usize = 16 << 10;
 
@@ -92,7 +90,6 @@ impl PipelineConnection {
         let pause_probability =
             random.choose(&[0.0, 0.0, MEAN_PAUSE_COUNT / commands.len() as f64]).min(0.5);
         let send = async {
-            let mut sent_bytes = 0;
             for (arguments, send_time) in requests.iter().zip(&send_times) {
                 if random.draw_flag(pause_probability) {
                     sleep(random.draw_duration(1, 40)).await;
@@ -102,8 +99,7 @@ impl PipelineConnection {
                 if self.writer.write_all(&bytes).await.is_err() {
                     break;
                 }
-                sent_bytes += bytes.len();
-                send_time.get_or_init(|| (Instant::now(), sent_bytes));
+                send_time.get_or_init(Instant::now);
             }
         };
         tokio::join!(biased; send, self.receiver.check_replies(model, commands, &send_times)).1
@@ -115,7 +111,7 @@ impl Receiver {
         &mut self,
         model: &mut Model,
         commands: &[Command],
-        send_times: &[OnceLock<(Instant, usize)>],
+        send_times: &[OnceLock<Instant>],
     ) -> bool {
         let (run, mut is_open) = (self.run.clone(), true);
         for (index, (command, send_time)) in commands.iter().zip(send_times).enumerate() {
@@ -130,13 +126,8 @@ impl Receiver {
                 format!("command {index} of {}, {:?}: {reply:.160}", commands.len(), command.kind)
             };
             tracing::debug!(process = self.process.id, "{}", describe());
-            if let Some((send_time, sent_bytes)) = send_time.get().filter(|_| is_open) {
+            if let Some(send_time) = send_time.get().filter(|_| is_open) {
                 self.check_deadline(command, *send_time, describe);
-                if *sent_bytes >= WINDOW_BYTES
-                    && matches!(&reply, Some(Reply::Error(error)) if error.starts_with("INDETERMINATE"))
-                {
-                    self.success_time = Instant::now();
-                }
             }
             if !matches!(reply, None | Some(Reply::Error(_))) {
                 self.success_time = Instant::now();

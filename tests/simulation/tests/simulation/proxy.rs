@@ -201,7 +201,7 @@ fn pipeline_keeps_its_order_through_a_failover() {
         expect_reply(&mut stage, "EXISTS key", Reply::Integer(0)).await;
         assert_eq!(replies[1], Some(Reply::Integer(1)));
     }
-    check_scenario(create_parameters(3), run);
+    check_rule("repeat_behind_later_commands", create_parameters(3), run);
 }
 
 #[test]

@@ -43,6 +43,8 @@ pub(super) struct NodeEnvironment<'a> {
     pub cached_links: &'a mut [Option<CachedLink>],
     pub routes: Option<RouteSnapshot>,
     pub used_links: &'a mut UsedLinks,
+    /// That of a write which this dispatch has refused for its age, and which continued no queued one.
+    pub expired_slot: Option<u16>,
 }
 
 impl NodeEnvironment<'_> {
@@ -110,6 +112,8 @@ impl Environment<Part> for NodeEnvironment<'_> {
         if write.was_overtaken && self.gate.needs_close_check() {
             return Check::Pending;
         }
+        // Its continuations learn of the refusal only after the dispatch.
+        write.inherited.take_if(|_| self.expired_slot == Some(command.slot));
         write.arrival = self.arrivals.refresh_arrival(write.arrival);
         let is_continuation = write.is_continuation();
         let deadline = get_start_deadline(&self.worker.server, write.arrival.time, is_continuation);
@@ -121,6 +125,7 @@ impl Environment<Part> for NodeEnvironment<'_> {
             Ok(()) => Check::Passed,
             Err(failure) => {
                 record_probe("server.forwarded_write_expired");
+                self.expired_slot = write.inherited.is_none().then_some(command.slot);
                 Check::Failed(failure)
             }
         }

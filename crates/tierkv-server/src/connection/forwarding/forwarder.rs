@@ -144,12 +144,17 @@ impl Forwarder {
         }
     }
 
-    /// Returns whether the connection must admit no further command. It holds `reply_bytes` of replies.
+    /// Returns whether `max_bytes` has no room for a further reply, beside the `reply_bytes` that have arrived.
     #[inline]
-    pub(in crate::connection) fn is_full(&self, limits: &Limits, reply_bytes: usize) -> bool {
+    pub(in crate::connection) fn lacks_credit(&self, reply_bytes: usize, max_bytes: usize) -> bool {
         self.pipeline.is_credit_exhausted()
-            || reply_bytes + self.pipeline.get_credit_bytes() >= limits.reply_bytes
-            || self.unaccepted_bytes >= ACCEPTANCE_WINDOW_BYTES
+            || reply_bytes + self.pipeline.get_credit_bytes() >= max_bytes
+    }
+
+    /// Returns whether the connection must admit no further command, because of the size of its requests.
+    #[inline]
+    pub(in crate::connection) fn is_full(&self, limits: &Limits) -> bool {
+        self.unaccepted_bytes >= ACCEPTANCE_WINDOW_BYTES
             || self.heap_bytes + self.part_count * Pipeline::<Part>::COMMAND_BYTES
                 >= limits.retained_bytes
     }
@@ -238,6 +243,7 @@ impl Forwarder {
             progress_time: self.progress_time,
             cached_links: &mut worker.cached_links.lock(),
             routes: None,
+            expired_slot: None,
             used_links: &mut used_links,
         });
         has_progress |= self.send_batches(state, &used_links, now);
@@ -271,7 +277,7 @@ impl Forwarder {
 fn get_credit_limits(state: &ConnectionState<'_>) -> CreditLimits {
     let (memory, limits) = (&state.worker.server.client_memory, &state.limits);
     let held_bytes = state.replies.get_reply_bytes() + state.unsent_bytes;
-    let spare_bytes = (memory.get_limit_bytes() / 4).saturating_sub(memory.get_used_bytes());
+    let spare_bytes = (memory.get_limit_bytes() / 2).saturating_sub(memory.get_used_bytes());
     let total_bytes = limits.reply_bytes.saturating_sub(held_bytes);
     let is_client_reading =
         state.unsent_bytes < limits.unsent_bytes && !state.replies.is_first_ready();

@@ -13,7 +13,7 @@ use super::forwarder::{ConnectionState, Forwarder, Part};
 use super::legacy::convert_response;
 use super::lost_writes::wait_until_settled;
 use crate::connection::AdmissionResult;
-use crate::connection::write_gate::MAX_CONTINUATION_COUNT;
+use crate::connection::write_gate::{MAX_CONTINUATION_COUNT, get_reply_deadline};
 use crate::failure::{Cause, Failure};
 use crate::link::{LinkError, LinkEvent, ResponseHeader, decode_outcome};
 use crate::pipeline::{CommandNumber, Outcome, Refusal};
@@ -199,8 +199,7 @@ impl Forwarder {
             assert!(writes.is_empty(), "this node has reported no outcome for a write");
             return drop(self.flights.running.remove(key));
         };
-        // With the default, this precedes the client timeout of 5 s.
-        let deadline = arrival_time + server.config.write_timeout.get() * 8 / 5;
+        let deadline = get_reply_deadline(server, arrival_time);
         let settlement =
             timeout_at(deadline, wait_until_settled(state.worker.clone(), link, writes));
         let settlements = self.flights.settlements.get_or_insert_default();

@@ -72,6 +72,8 @@ pub(crate) struct ReplyQueue {
     /// When a read last failed because waiting had shortened its timeout.
     pub(super) last_overdue_time: Option<Instant>,
     last_indeterminate_sequence: Option<u64>,
+    /// The sequence number after the latest `INDETERMINATE` and the failures that directly follow it.
+    failure_end_sequence: Option<u64>,
     write_reply_time: Option<Instant>,
     /// The latest group of released replies included a failure.
     pub(super) has_released_failure: bool,
@@ -106,6 +108,12 @@ impl ReplyQueue {
     /// Returns the sequence number of the latest command whose reply was `INDETERMINATE`.
     pub fn get_last_indeterminate_sequence(&self) -> Option<u64> {
         self.last_indeterminate_sequence
+    }
+
+    /// Returns whether a reply was `INDETERMINATE`, and all later ones were failures.
+    #[inline]
+    pub fn is_failing(&self) -> bool {
+        self.failure_end_sequence == Some(self.get_first_sequence())
     }
 
     #[inline]

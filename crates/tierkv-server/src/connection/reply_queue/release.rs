@@ -102,8 +102,12 @@ impl ReplyQueue {
             failure.map(|failure| self.redirect_filter.filter_failure(sequence, label, failure));
         failure.iter().for_each(|failure| recorder.record_failure(failure));
         self.has_released_failure |= failure.is_some();
-        if failure.as_ref().is_some_and(Failure::may_apply) {
+        let is_indeterminate = failure.as_ref().is_some_and(Failure::may_apply);
+        if is_indeterminate {
             self.last_indeterminate_sequence = Some(sequence);
+        }
+        if is_indeterminate || (failure.is_some() && self.is_failing()) {
+            self.failure_end_sequence = Some(sequence + 1);
         }
         self.entries.remove_first(|reply| {
             self.audit_events.record_reply(sequence, reply, failure.as_ref());

@@ -175,8 +175,9 @@ impl<T: Transport> Connection<T> {
         }
         let Session { reply_gate, worker, .. } = &mut self.session;
         reply_gate.update_state(&worker.server.client_memory, self.reservation.get_byte_count());
+        let input_bytes = self.reader.get_size_bytes();
         let get_budget = |session: &Session| Budget {
-            limits: get_limits(session, &self.reservation),
+            limits: get_limits(session, &self.reservation, input_bytes),
             unsent_bytes: self.output.get_queue().get_length(),
         };
         self.runner.start_commands(
@@ -195,7 +196,7 @@ impl<T: Transport> Connection<T> {
         }
         let limits = match self.runner.whole_step_token {
             Some(_) => REDUCED_LIMITS,
-            None => get_limits(&self.session, &self.reservation),
+            None => get_limits(&self.session, &self.reservation, self.reader.get_size_bytes()),
         };
         let Session { proxy: Some(proxy), worker, replies, write_gate, reply_gate, .. } =
             &mut self.session
@@ -329,8 +330,7 @@ impl<T: Transport> Connection<T> {
                 Ok(false) => return false,
                 Ok(true) => {
                     self.timers.record_output();
-                    self.reader
-                        .record_reply(self.session.replies.get_last_indeterminate_sequence());
+                    self.reader.record_reply(&self.session.replies);
                     return true;
                 }
                 Err(error) => self.reader.record_reset(&self.session, &error),
@@ -370,9 +370,12 @@ impl<T: Transport> Connection<T> {
 }
 
 #[inline]
-fn get_limits(session: &Session, reservation: &Reservation) -> Limits {
-    match session.is_authenticated() {
+fn get_limits(session: &Session, reservation: &Reservation, input_bytes: usize) -> Limits {
+    let limits = match session.is_authenticated() {
         true => select_limits(&session.worker.server, reservation.get_byte_count()),
         false => RESTRICTED_LIMITS,
-    }
+    };
+    // Only running its commands frees a large input buffer, and each commit can release this many replies.
+    let reply_bytes = limits.reply_bytes.max((input_bytes / 4).min(REDUCED_LIMITS.reply_bytes));
+    Limits { reply_bytes, ..limits }
 }

@@ -13,6 +13,7 @@ use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
 use super::Connection;
 use crate::connection::batch_runner::Stall;
 use crate::connection::limits::exceeds_fair_share;
+use crate::connection::write_gate::get_reply_deadline;
 use crate::connection::{PIPELINE_GAP, Transport};
 use crate::server::Server;
 
@@ -50,6 +51,8 @@ pub(super) struct Timers {
     /// The size of the input when all of it was last answered.
     answered_offset: u64,
     is_output_withheld: bool,
+    /// When withheld replies leave because their client is about to time out.
+    release_deadline: Option<Instant>,
     /// When a connection that takes no more writes closes although it is not idle.
     close_deadline: Option<Instant>,
     /// Since when no input has arrived, while the pipeline has refusals.
@@ -73,6 +76,7 @@ impl Timers {
             has_pipeline_write: false,
             answered_offset: 0,
             is_output_withheld: false,
+            release_deadline: None,
             close_deadline: None,
             quiet_since: None,
             refusal_expiry: None,
@@ -352,7 +356,9 @@ impl<T: Transport> Connection<T> {
             self.timers.has_pipeline_write && self.session.write_gate.has_timed_out();
         // A multiplexed client never pauses. It takes these replies, so the next check ends the refusals.
         if may_interrupt
-            && schedule.check_deadline(deadline)
+            && schedule.check_deadline(
+                self.timers.release_deadline.map_or(deadline, |time| time.min(deadline)),
+            )
             && std::mem::take(&mut self.timers.is_output_withheld)
         {
             return true;
@@ -405,6 +411,14 @@ impl<T: Transport> Connection<T> {
         {
             timers.has_pipeline_write &= offset - timers.answered_offset >= MIN_PIPELINE_PART_BYTES;
             timers.answered_offset = offset;
+            timers.release_deadline = has_timed_out
+                .then(|| {
+                    get_reply_deadline(
+                        &self.session.worker.server,
+                        self.reader.get_arrivals().get_burst_time(),
+                    )
+                })
+                .filter(|deadline| Instant::now() < *deadline);
             timers.is_output_withheld = timers.has_pipeline_write
                 && ((has_timed_out
                     && timers.close_deadline.is_none_or(|deadline| Instant::now() < deadline))

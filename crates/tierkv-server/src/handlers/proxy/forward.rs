@@ -45,6 +45,7 @@ impl Session {
     ) -> HandlerResult {
         let is_local =
             self.router.find_served_epoch(slot, forward.access == Access::PlainRead).is_some()
+                && !(self.reply_gate.is_output_full && forward.access.needs_credit())
                 && self.get_proxy().forwarder.get_pipeline().may_run_in_place(slot);
         let (is_started, inherited) =
             match if is_local { run(self)? } else { Flow::Blocked(Wait::Route) } {

@@ -71,7 +71,9 @@ impl Session {
         let access = match (command.kind, command.role) {
             (CommandKind::Read, _) => Access::PlainRead,
             (_, Role::Write)
-                if kind == Some(WriteKind::Expiry) || command.is_reply_storable(arguments) =>
+                if kind == Some(WriteKind::Expiry)
+                    || command.id == CommandId::Once
+                    || command.is_reply_storable(arguments) =>
             {
                 Access::Write
             }

@@ -34,7 +34,9 @@ impl Submitter<'_> {
     fn get_deadline(&self, is_write: bool) -> Instant {
         match is_write {
             true => self.batch.commit_deadline,
-            false => self.batch.queued_read_deadline,
+            false => self
+                .batch
+                .get_queued_read_deadline(self.write_gate.get_commit_deadline(self.replies)),
         }
     }
 
@@ -75,8 +77,9 @@ impl Submitter<'_> {
     fn replace_reply(&mut self, error: WriteError) {
         self.replies.take_rendered();
         let (worker, guard) = (self.worker.clone(), self.guard.clone());
+        let deadline = self.batch.commit_deadline;
         self.replies.push_operation(self.label, Cost::default(), async move {
-            Err(worker.convert_write_error(&guard, error).await)
+            Err(worker.convert_write_error(&guard, error, deadline).await)
         });
     }
 
@@ -185,6 +188,6 @@ async fn finish_write(
                 .map_err(|_| Failure::unavailable("ownership was not confirmed in time"))??;
             Ok(reply)
         }
-        Err(error) => Err(Box::pin(worker.convert_write_error(guard, error)).await),
+        Err(error) => Err(Box::pin(worker.convert_write_error(guard, error, deadline)).await),
     }
 }

@@ -83,7 +83,7 @@ impl Forwarder {
                 match outcome {
                     _ if !is_usable || !self.pipeline.is_unfinished(number) => {}
                     Some(Outcome::Completed(range)) => {
-                        self.pipeline.finish_hedged_read(number, now);
+                        self.pipeline.finish_hedged_read(number);
                         self.deliver_reply(number, body, &mut body_key, range, state, now);
                         won_count += 1;
                     }
