@@ -20,6 +20,8 @@ An image omits the libraries that the text does not name. Since the heap is disc
 String patterns are our own code, because Lua's matcher has unbounded recursion and backtracking. So are cjson, cmsgpack, struct and bit. The comparison with Valkey found four differences in them and in error texts, which are fixed.
 Two remain: `struct.size` refuses an unknown option, and signed integers of over 8 bytes do not reproduce Valkey's out-of-range shift.
 
+**Wrong guess: Lua's incremental collector keeps up.** Its step does the same work after an allocation of any size, so 1,000 appends of 1 KB to a string filled the 64 MiB with garbage. Each step is now a whole cycle, which starts when the heap has doubled.
+
 **Wrong guess: counting instructions bounds time.** One comparison of two long strings takes over 100 ms and allocates nothing. So CPU time is a second limit.
 The first version shortened the hook's interval only on the main thread, and a coroutine held the event loop for 4.4 s, after which its slot was unavailable for seconds. Scripts that name `coroutine` are now checked after every instruction.
 In a release build, an empty loop ends after 70 ms, and a backtracking pattern after 215 ms.

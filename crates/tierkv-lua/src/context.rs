@@ -200,11 +200,16 @@ unsafe extern "C" fn resize_block(
         } else if new_block.is_null() {
             context.abort_script(Abort::Memory);
         }
-        context.charge_steps(1 + new_size / BYTES_PER_STEP);
+        let added_bytes =
+            new_size.saturating_sub(if new_block == block.cast() { old_size } else { 0 });
+        context.charge_steps(1 + added_bytes / BYTES_PER_STEP);
         let main_thread = context.main_thread.get();
         if context.heap.get_used_bytes() > RESIDENT_BYTES / 2
             && !context.is_collecting_garbage.replace(true)
         {
+            // With 0, each step is a whole cycle. An incremental one does the same work after an
+            // allocation of any size, so it falls behind large strings.
+            ffi::lua_gc(main_thread, ffi::LUA_GCSETSTEPMUL, 0);
             ffi::lua_gc(main_thread, ffi::LUA_GCRESTART, 0);
         }
         if new_size >= LARGE_BLOCK_BYTES {

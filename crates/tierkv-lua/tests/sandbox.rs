@@ -162,6 +162,9 @@ fn memory_is_limited_and_garbage_is_reused() {
     assert_failures(LIMIT_ERROR, &["local t while true do t = {t} end"]);
     let script = "local s = string.rep('x', 1e4) for i = 1, 1e4 do local _ = {s .. i} end return 1";
     assert_eq!(evaluate_script(script), ":1");
+    let script =
+        "local s, part = '', string.rep('x', 1024) for i = 1, 1000 do s = s .. part end return #s";
+    assert_eq!(evaluate_script(script), ":1024000");
     assert_eq!(evaluate_script("return #string.rep('', 2^40)"), ":0");
 }
 
