@@ -21,6 +21,8 @@ Scripts and scans find their keys on the owner:
 | Allow only declared keys | Breaks scripts that derive keys from a prefix |
 | **Put the rights in the RESP request (U5)** | No change to the link, and 0.2.0 refuses the scan. `ONCE` digests them with the arguments, so a user with other rights cannot replay a script's recorded reply |
 
+**Wrong guess: `tierkv import` writes only its rows.** It first sends an expired row to each namespace, under a key such as `0`, and the test with real tools showed that a team could not import. It now takes that key's prefix from `ACL WRITEPREFIXES`.
+
 `write_prefixes` defaults to `read_prefixes`, because otherwise one forgotten line lets a team delete what it cannot read.
 Request IDs stay scoped to the slot: scoping them to the user would apply a retry twice after a change of user or rights.
 A `DEL` under `erase_prefixes` is judged by the entry node's copy of that setting. While `tierkv configure` adds a prefix, a delete can therefore erase without `allow_erase`, and without a line in the log.
@@ -42,3 +44,17 @@ Sending all output after each delay let a pipeline finish early, and extending t
 | A budget of refusals for each user and outcome | With one budget, a flood hides another user's attempts |
 | Action names come from a fixed list, and a user name only if it exists | Escaping prevents forged lines, but a misplaced argument can be a key or a password |
 | Digests use the ledger key | With the cluster's secret, a reader of the bucket and the log could test guessed keys even after `tierkv ledger-key` |
+
+## Cost
+
+`python3 -m benchmarks.cluster.access_checks --baseline BINARY --rounds 50`, three times at 9d3c9680 on an idle AMD EPYC virtual machine: one node with one thread and an audit log, and fetches of 100 rows from RAM, which took 102 to 140 µs of CPU time.
+The figures are each run's median difference from a user without restrictions.
+
+| Case | Endpoint | Direct port |
+|---|---|---|
+| The build before the checks | -0.4%, -2.7%, -1.6% | -0.9%, -0.2%, +0.1% |
+| 3 prefixes | +0.8%, -0.8%, -0.7% | +1.0%, -0.2%, +1.3% |
+| 3 prefixes and a rate limit | +0.5%, -0.5%, +0.1% | +0.3%, 0.0%, +3.4% |
+| 64 prefixes, of which the last matches | -0.5%, -0.3%, +0.5% | 0.0%, +0.6%, -2.1% |
+
+On average a user with prefixes and a rate limit costs 1.6% more than before, against a target of 2%. That is within the noise: single rounds differ by about 7%, and a median by over 1%.

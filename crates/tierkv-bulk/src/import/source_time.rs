@@ -48,19 +48,31 @@ pub fn clear_unshared_branches(
     has_cleared_branch
 }
 
+/// Returns a key with one of `prefixes` in each namespace that has one.
+fn find_namespace_keys(prefixes: &[String], namespace_count: u16) -> BTreeMap<NamespaceId, String> {
+    // This many suffixes reach every slot, unless the prefix has a hash tag.
+    const SUFFIX_COUNT: u32 = 1 << 18;
+    let (slot_map, mut keys) = (SlotMap::new(namespace_count), BTreeMap::new());
+    for prefix in prefixes {
+        for key in (0..SUFFIX_COUNT).map(|index| format!("{prefix}{index}")) {
+            keys.insert(slot_map.get_namespace(get_slot(key.as_bytes())), key);
+            if keys.len() == usize::from(namespace_count) {
+                return keys;
+            }
+        }
+    }
+    keys
+}
+
 /// Sends a row with `get_options` of each namespace to its owner. The row has expired, so it changes nothing.
 pub fn send_expired_rows<Options: ToRedisArgs>(
     owners: &OwnerMap<'_>,
     namespace_count: u16,
     get_options: impl Fn(NamespaceId) -> Options + Sync,
 ) -> Result<()> {
-    let (slot_map, mut keys) = (SlotMap::new(namespace_count), BTreeMap::new());
-    for key in (0_u32..).map(|index| index.to_string()) {
-        keys.insert(slot_map.get_namespace(get_slot(key.as_bytes())), key);
-        if keys.len() == usize::from(namespace_count) {
-            break;
-        }
-    }
+    let prefixes: Vec<String> =
+        owners.query_with_retries(0, redis::cmd("ACL").arg("WRITEPREFIXES"), STALL_TIMEOUT)?;
+    let keys = find_namespace_keys(&prefixes, namespace_count);
     run_in_parallel(keys.iter(), CONCURRENT_REQUEST_COUNT, |(namespace, key), _| {
         let mut command = redis::cmd("IMPORT");
         command.arg(key).arg(get_options(*namespace)).arg(("PXAT", 1, "STRING", ""));
@@ -81,4 +93,18 @@ pub fn check_source_time(
         (source_time_ms, source_batches.get(&namespace).map(|(batch, _)| ("BATCH", *batch)))
     })
     .context("the cluster refused the import")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keys_cover_each_namespace_that_their_prefix_reaches() {
+        for (prefix, expected) in [("", 4096), ("fraud:", 4096), ("{fraud}:", 1)] {
+            let keys = find_namespace_keys(&[prefix.into()], 4096);
+            assert_eq!(keys.len(), expected, "{prefix}");
+            assert!(keys.values().all(|key| key.starts_with(prefix)));
+        }
+    }
 }

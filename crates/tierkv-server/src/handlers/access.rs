@@ -237,13 +237,21 @@ impl Session {
     }
 
     pub(super) fn run_acl_command(&mut self, arguments: Arguments<'_>) -> HandlerResult<()> {
-        match (&*get_keyword(arguments, 1), arguments.len(), &self.user) {
-            ("whoami", 2, Some(user)) => {
-                self.replies.get_writer(self.protocol).write_bulk(user.name.as_bytes());
-                Ok(())
+        let user = self.user.as_ref().expect("the permission is checked");
+        let mut writer = self.replies.get_writer(self.protocol);
+        match (&*get_keyword(arguments, 1), arguments.len()) {
+            ("whoami", 2) => writer.write_bulk(user.name.as_bytes()),
+            ("writeprefixes", 2) => {
+                let prefixes = user.rights.as_ref().and_then(|rights| rights.list_write_prefixes());
+                let prefixes = prefixes.unwrap_or_else(|| vec![b""]);
+                writer.write_array_header(prefixes.len());
+                prefixes.iter().for_each(|prefix| writer.write_bulk(prefix));
             }
-            (subcommand, ..) => Err(refuse_subcommand("acl", subcommand, &["whoami"])),
+            (subcommand, _) => {
+                return Err(refuse_subcommand("acl", subcommand, &["whoami", "writeprefixes"]));
+            }
         }
+        Ok(())
     }
 
     /// `TIERKV DIGEST key`. Replies with the form that `key` has in the audit log.

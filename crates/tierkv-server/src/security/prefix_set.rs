@@ -32,6 +32,10 @@ impl PrefixSet {
         Self(prefixes.iter().map(create_prefix).collect())
     }
 
+    pub fn list_prefixes(&self) -> Vec<&[u8]> {
+        self.0.iter().map(|prefix| &*prefix.bytes).collect()
+    }
+
     /// Returns whether `key` starts with one of the prefixes.
     #[inline]
     pub fn matches_key(&self, key: &[u8]) -> bool {

@@ -95,6 +95,10 @@ impl KeyRights {
         &self.encoded
     }
 
+    pub fn list_write_prefixes(&self) -> Option<Vec<&[u8]>> {
+        self.write_prefixes.as_ref().map(PrefixSet::list_prefixes)
+    }
+
     pub fn has_read_prefixes(&self) -> bool {
         self.read_prefixes.is_some()
     }
@@ -150,11 +154,11 @@ impl KeyRights {
         };
         match id {
             Hello | Auth | Quit | Reset | Ping | Echo | Select | ReadOnly | ReadWrite | Asking
-            | Wait | WaitAof | Time | Command | Cluster | Info | Multi | Exec | Discard
-            | Unwatch => true,
+            | Wait | WaitAof | Time | Command | Info | Multi | Exec | Discard | Unwatch => true,
             // Their results hold only readable keys.
             Scan | Keys | DbSize => true,
-            Acl => has_keyword(1, "whoami"),
+            Acl => has_keyword(1, "whoami writeprefixes"),
+            Cluster => has_keyword(1, "slots shards nodes info myid keyslot"),
             Config => has_keyword(1, "get"),
             Script => has_keyword(1, "load exists kill"),
             Client => has_keyword(

@@ -125,7 +125,7 @@ async fn no_command_changes_or_depends_on_a_key_of_another_team() {
 #[tokio::test(start_paused = true)]
 async fn every_command_is_denied_unless_its_keys_or_its_name_are_allowed() {
     const ALLOWED_NAMES: &str = "hello auth quit reset ping echo select readonly readwrite asking wait \
-        waitaof time command cluster info multi exec discard unwatch scan keys dbsize";
+        waitaof time command info multi exec discard unwatch scan keys dbsize";
     let [node] = create_deployment().start_nodes().await;
     for port in [Port::Cluster, Port::Proxy, Port::Shard] {
         let mut client = connect_as(&node, port, "a").await;
@@ -158,7 +158,13 @@ async fn every_command_is_denied_unless_its_keys_or_its_name_are_allowed() {
         ] {
             client.check_pipeline(&[(text, "-NOPERM")]).await;
         }
-        let steps = [("ACL WHOAMI", "$a"), ("TIERKV UNBLOCK a:1", ":0"), ("GET a:1", "$null")];
+        let steps = [
+            ("ACL WHOAMI", "$a"),
+            ("ACL WRITEPREFIXES", "*[$a:]"),
+            ("CLUSTER KEYSLOT b", ":3300"),
+            ("TIERKV UNBLOCK a:1", ":0"),
+            ("GET a:1", "$null"),
+        ];
         client.check_pipeline(&steps).await;
     }
 }
