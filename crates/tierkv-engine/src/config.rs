@@ -46,6 +46,12 @@ pub struct EngineConfig {
     pub memtable_bytes: usize,
     /// The number of log segments at which one namespace flushes its memtable. A takeover reads them.
     pub flush_log_count: usize,
+    /// The length from which a value that is edited or paged counts as large.
+    pub large_value_bytes: usize,
+    /// Logs are merged instead of flushed until the changes reach this multiple of the large values.
+    pub large_value_weight: usize,
+    /// The number of merged logs at which they are flushed anyway. A takeover reads them.
+    pub max_merged_log_count: usize,
     /// The size at which a batch takes no further writes.
     pub batch_bytes: usize,
     /// The number of compaction steps that run at once, over all namespaces.
@@ -86,6 +92,9 @@ impl Default for EngineConfig {
             block_filter_bytes: 256 << 20,
             memtable_bytes: 64 << 20,
             flush_log_count: 128,
+            large_value_bytes: 16 << 10,
+            large_value_weight: 1,
+            max_merged_log_count: 64,
             batch_bytes: 4 << 20,
             compaction_concurrency: 4,
             max_merge_delay: Duration::from_secs(60),

@@ -39,7 +39,8 @@ impl LogReader {
         .await?;
         let (mut contents, digests): (Vec<LogContent>, Vec<_>) = reads.into_iter().unzip();
         let mut digests: BTreeMap<_, _> = digests.into_iter().flatten().collect();
-        for LogContent { entry, .. } in &mut contents {
+        // A later log may hold the digest of the log that a merged one has replaced.
+        for LogContent { entry, .. } in contents.iter_mut().filter(|log| !log.entry.is_merged()) {
             entry.digest = entry.digest.take().or_else(|| digests.remove(&entry.batch));
         }
         Ok(contents)

@@ -54,6 +54,8 @@ define_statistics! {
         unreadable_logs_total,
         /// Flushes published.
         flushes_total,
+        /// Merged logs that were published instead of flushes, because large values changed little.
+        log_merges_total,
         /// Rows that bulk ingests have published.
         ingested_rows_total,
         /// Requests that got `ERASED`.

@@ -21,7 +21,7 @@ pub enum Feature {
     BulkIngest = 5,
     /// ERASE blocks later writes of its key, and adds a record to the erase index.
     EraseBlocks = 6,
-    /// Records and edits hold sorted sets, sets and lists. Edits change strings.
+    /// Records and edits hold sorted sets, sets and lists. Edits change strings. Logs can be merged.
     Collections = 7,
     /// The manifest lists the open migrations, during which other imports are refused.
     OpenMigrations = 8,

@@ -52,7 +52,7 @@ pub struct Term {
     pub witnesses: Vec<NamedProcess>,
 }
 
-/// One group commit that is not yet in a sorted run.
+/// One group commit that is not yet in a sorted run, or a merged log of several (M5).
 #[derive(Clone, PartialEq, Eq, Serialize, prost::Message)]
 pub struct LogEntry {
     #[prost(uint64, tag = "1")]
@@ -72,6 +72,20 @@ pub struct LogEntry {
     #[prost(message, optional, tag = "60")]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub location: Option<StreamLocation>,
+    /// Present in a merged log, which holds the batches from this one through `batch`.
+    #[prost(uint64, optional, tag = "26")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub first_merged_batch: Option<u64>,
+}
+
+impl LogEntry {
+    pub fn is_merged(&self) -> bool {
+        self.first_merged_batch.is_some()
+    }
+
+    pub fn get_first_batch(&self) -> u64 {
+        self.first_merged_batch.unwrap_or(self.batch)
+    }
 }
 
 /// The merges that erasure has finished. Without it, an owner only repeats the last one.
@@ -235,7 +249,17 @@ impl Manifest {
 
     /// Returns the last batch that is in the runs, with all earlier ones.
     pub fn get_flushed_batch(&self) -> u64 {
-        self.logs.first().map_or(self.last_batch, |log| log.batch.saturating_sub(1))
+        self.logs.first().map_or(self.last_batch, |log| log.get_first_batch().saturating_sub(1))
+    }
+
+    /// Returns the merged logs, and the others, which follow them.
+    pub fn split_merged_logs(&self) -> (&[LogEntry], &[LogEntry]) {
+        self.logs.split_at(self.logs.partition_point(LogEntry::is_merged))
+    }
+
+    /// Returns the last batch that is in the runs or in a merged log, with all earlier ones.
+    pub fn get_merged_batch(&self) -> u64 {
+        self.split_merged_logs().0.last().map_or(self.get_flushed_batch(), |log| log.batch)
     }
 
     /// Returns a batch after which every deletion has a ledger entry.

@@ -212,8 +212,10 @@ fn resolve_logged_record(logs: &[LogContent], newest: &Record) -> Record {
         let records = &logs[log_index].records;
         Some(records[records.binary_search_by(|record| record.get_key().cmp(&key)).ok()?].view())
     };
-    let find_version =
-        |batch| find_record(logs.binary_search_by_key(&batch, |log| log.entry.batch).ok()?);
+    let find_version = |batch| {
+        let index = logs.partition_point(|log| log.entry.batch < batch);
+        find_record((logs.get(index)?.entry.get_first_batch() <= batch).then_some(index)?)
+    };
     resolve_edit(newest.view(), find_version).unwrap_or_else(|_| {
         record_probe("tree.edit_of_unreadable_base");
         let mut versions = Vec::new();
@@ -260,6 +262,7 @@ fn merge_logs(
             ..DamageInfo::new(positions.clone(), log.entry.segment.id, SegmentKind::Log)
         }));
     }
-    let (first_batch, last_batch) = (logs[0].entry.batch, logs[logs.len() - 1].entry.batch);
+    let (first_batch, last_batch) =
+        (logs[0].entry.get_first_batch(), logs[logs.len() - 1].entry.batch);
     FlushInput { records: records.into_values().collect(), damage, first_batch, last_batch }
 }

@@ -124,6 +124,7 @@ pub fn list_cases() -> Vec<Case> {
             FlushNewerThanCut,
             EditOfPrunedBase,
             IgnoreBaseBatch,
+            MergeAcrossWholeRow,
         ]
     }));
     cases.extend(list_small_cases("init", init::Init, {

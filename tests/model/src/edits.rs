@@ -1,5 +1,5 @@
-//! One hash of two fields, logged whole or as edits, across flushes, expiry, compaction and a takeover
-//! that adopts sent logs and cannot read one log.
+//! One hash of two fields, logged whole or as edits, across flushes, merges of logs, expiry, compaction
+//! and a takeover that adopts sent logs and cannot read one log.
 
 use crate::checker::{ENVIRONMENT, Protocol, Steps, find_first_violation};
 
@@ -15,6 +15,8 @@ pub enum Defect {
     EditOfPrunedBase,
     /// The replay applies an edit to the newest readable version.
     IgnoreBaseBatch,
+    /// A merged log joins the edits on both sides of a batch that logged the row whole.
+    MergeAcrossWholeRow,
 }
 
 #[derive(Clone, Copy)]
@@ -41,6 +43,8 @@ struct Batch {
     changed_field: usize,
     /// Final once the batch is sent.
     is_edit: bool,
+    /// Its log is merged with that of the next batch.
+    is_merged_with_next: bool,
 }
 
 /// Batch numbers count from 1.
@@ -77,14 +81,21 @@ impl Edits {
     ) -> Option<Row> {
         // `row_batch` is `None` for the version of the table.
         let (mut row, mut row_batch, mut is_known) = (state.table, None, true);
-        for number in state.flushed_batch + 1..=last_batch {
-            let Batch { result, changed_field, is_edit } = state.batches[number - 1];
+        let mut number = state.flushed_batch;
+        for log in state.batches[number..last_batch].chunk_by(|left, _| left.is_merged_with_next) {
+            let (base_batch, Batch { result, is_edit, .. }) = (number, log[log.len() - 1]);
+            number += log.len();
+            let is_edit = log.iter().all(|batch| batch.is_edit)
+                || (is_edit && log[0].is_edit && self.0 == Some(Defect::MergeAcrossWholeRow));
             if number == unreadable_batch {
                 is_known = false;
             } else if !is_edit {
                 (row, row_batch, is_known) = (result, Some(number), true);
-            } else if row_batch == Some(number - 1) || self.0 == Some(Defect::IgnoreBaseBatch) {
-                (row.fields[changed_field], row.has_ttl) = (Some(number), result.has_ttl);
+            } else if row_batch == Some(base_batch) || self.0 == Some(Defect::IgnoreBaseBatch) {
+                for batch in log.iter().filter(|batch| batch.is_edit) {
+                    row.fields[batch.changed_field] = batch.result.fields[batch.changed_field];
+                }
+                row.has_ttl = result.has_ttl;
                 (row_batch, is_known) = (Some(number), true);
             } else {
                 is_known = false;
@@ -114,7 +125,8 @@ impl Protocol for Edits {
                     && (result == base || has_defect(Defect::EditOfPrunedBase));
                 result.fields[changed_field] = Some(state.batches.len() + 1);
                 result.has_ttl |= changed_field == 0 && !state.is_expired;
-                state.batches.push(Batch { result, changed_field, is_edit });
+                let is_merged_with_next = false;
+                state.batches.push(Batch { result, changed_field, is_edit, is_merged_with_next });
             });
         }
         if state.sent_batch < state.batches.len() {
@@ -128,6 +140,12 @@ impl Protocol for Edits {
             steps.add(0, "publishes a batch", |state| state.published_batch += 1);
         }
         if state.cut == state.flushed_batch {
+            for first_batch in state.cut + 1..state.published_batch {
+                steps.add(0, "merges logs", |state| {
+                    let merged = &mut state.batches[first_batch - 1..state.published_batch - 1];
+                    merged.iter_mut().for_each(|batch| batch.is_merged_with_next = true);
+                });
+            }
             steps.add(0, "begins a flush", |state| {
                 let sent = &state.batches[..state.sent_batch];
                 let last_edit = (sent.iter().rposition(|batch| batch.is_edit))

@@ -54,6 +54,9 @@ struct Arguments {
     /// Uses at least three nodes, and starts their replicas before the clients and the faults.
     #[arg(long)]
     replicas: bool,
+    /// Merges logs instead of flushing them whenever a row has been edited.
+    #[arg(long)]
+    merged_logs: bool,
     /// Runs the black-box workload of the request path instead.
     #[arg(long, conflicts_with_all = ["faults", "ingests", "erase_blocks", "collections"])]
     request_path: bool,
@@ -121,6 +124,9 @@ fn main() -> ExitCode {
         }
         if arguments.replicas {
             parameters = parameters.with_replicas();
+        }
+        if arguments.merged_logs {
+            parameters = parameters.with_merged_logs();
         }
         if arguments.collections {
             parameters = parameters.with_collections();

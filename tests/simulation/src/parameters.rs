@@ -236,6 +236,15 @@ impl Parameters {
         Self { has_collections: true, ..self }
     }
 
+    /// Makes each namespace with an edited row merge its logs up to three times between flushes.
+    pub fn with_merged_logs(mut self) -> Self {
+        let engine = &mut self.node.engine;
+        (engine.large_value_bytes, engine.large_value_weight) = (0, 1000);
+        (engine.memtable_memory_bytes, engine.memtable_bytes) = (16 << 20, 1 << 20);
+        engine.max_merged_log_count = 3;
+        self
+    }
+
     /// Adds a snapshot schedule, and clients that take, export and restore snapshots, and drop prefixes.
     pub fn with_snapshots(mut self) -> Self {
         self.node.server.allow_flush = false;

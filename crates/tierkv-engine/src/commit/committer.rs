@@ -36,6 +36,8 @@ pub(crate) enum Change {
         /// Must be visible.
         flushed_through_batch: Option<u64>,
     },
+    /// Replaces the logs of its batches, which must be visible.
+    MergedLog(Box<LogEntry>, Arc<UploadScope>),
     /// The swap sets the barrier and the start time. It conflicts after another FLUSHALL.
     BeginIngest {
         ingest: IngestInfo,
@@ -90,10 +92,10 @@ impl Committer {
         driver.source.start_direct_commits(&mut driver.sequencer);
         loop {
             let input = driver.wait_for_swap().await.ok_or(EngineError::Fenced)?;
-            let flushed_batch = self.namespace.get_flushed_batch();
+            let merged_batch = self.namespace.get_merged_batch();
             // An idle namespace does not keep the memory of this future.
             Box::pin(self.run_swap(&mut driver, input)).await?;
-            if self.namespace.get_flushed_batch() > flushed_batch {
+            if self.namespace.get_merged_batch() > merged_batch {
                 driver.source.notify_stream();
             }
         }
@@ -271,7 +273,7 @@ impl Committer {
         opened_term.into_iter().for_each(|term| namespace.start_term(term));
         namespace.feed_state();
         drop(publication);
-        namespace.record_flushed_batch(&self.head);
+        namespace.record_merged_batch(&self.head);
         let has_changes = !requests.is_empty();
         for (request, result) in requests.into_iter().zip(results) {
             let _ = request.sender.send(result);
@@ -352,6 +354,14 @@ fn apply_change(
                 update.removed_logs.extend(flushed_logs.map(|log| log.segment.id));
                 proposal.advance_to_stream_batch(flushed_batch);
             }
+        }
+        Change::MergedLog(merged, uploads) => {
+            uploads.set_named_count(1);
+            let start = proposal.split_merged_logs().0.len();
+            let end = proposal.logs.partition_point(|log| log.batch <= merged.batch);
+            let replaced_logs = proposal.logs.splice(start..end, [LogEntry::clone(merged)]);
+            update.removed_logs.extend(replaced_logs.map(|log| log.segment.id));
+            proposal.advance_to_stream_batch(merged.batch);
         }
         Change::BeginIngest { ingest, cleared_through_batch } => {
             let drop_batch = tree.get_dropped_prefixes().last().map(|dropped| dropped.batch);

@@ -33,7 +33,7 @@ pub(crate) struct PendingDigests(BTreeMap<u64, PositionDigest>);
 
 impl PendingDigests {
     pub fn new(manifest: &Manifest) -> Self {
-        let logs = manifest.logs.iter();
+        let logs = manifest.split_merged_logs().1.iter();
         Self(logs.filter_map(|log| Some((log.batch, log.digest.clone()?))).collect())
     }
 
@@ -47,9 +47,8 @@ impl PendingDigests {
         self.0.insert(batch, digest);
     }
 
-    /// Removes the digests of the batches that are in the runs of `manifest`.
+    /// Removes the digests of the batches that are in the runs or the merged logs of `manifest`.
     pub fn remove_flushed(&mut self, manifest: &Manifest) {
-        let first_batch = manifest.logs.first().map_or(manifest.last_batch + 1, |log| log.batch);
-        self.0 = self.0.split_off(&first_batch);
+        self.0 = self.0.split_off(&(manifest.get_merged_batch() + 1));
     }
 }

@@ -81,7 +81,7 @@ impl OwnLog {
         proposal.last_batch += 1;
         assert_eq!(self.batch.number, proposal.last_batch, "batch numbers must be consecutive");
         let Some((segment, digest, _)) = &self.encoded else { return };
-        for log in &mut proposal.logs {
+        for log in proposal.logs.iter_mut().filter(|log| !log.is_merged()) {
             log.digest.take_if(|_| self.metadata.earlier_digests.contains_key(&log.batch));
         }
         proposal.logs.push(LogEntry {
@@ -89,7 +89,7 @@ impl OwnLog {
             segment: segment.info.clone(),
             embedded_copy: is_embedded.then(|| segment.bytes.clone()),
             digest: Some(digest.clone()),
-            location: None,
+            ..LogEntry::default()
         });
     }
 }

@@ -17,10 +17,12 @@ use crate::write::NextBatch;
 pub(crate) struct CommitState {
     /// The last visible batch that a stream committed. The lock serializes all changes of the rows.
     last_stream_batch: Mutex<u64>,
-    /// Both manifest objects have the batches through this one in runs.
-    flushed_batch: AtomicU64,
+    /// Both manifest objects have the batches through this one in runs or merged logs.
+    merged_batch: AtomicU64,
     /// A flush is due if this batch or an earlier one is unflushed.
     requested_flush_batch: AtomicU64,
+    /// A flush or a merge is due if this batch or an earlier one is in neither a run nor a merged log.
+    requested_merge_batch: AtomicU64,
     /// A stream was retired because this batch stayed unflushed.
     overdue_batch: AtomicU64,
     /// A release will follow, so the namespace uses no stream.
@@ -62,9 +64,12 @@ impl Namespace {
         let first_batch = manifest.get_flushed_batch() + 1;
         let last_batch = manifest.last_batch.max(*last_stream_batch);
         if first_batch <= last_batch {
-            let is_flush_requested = manifest.logs.len() >= self.engine.config.flush_log_count
-                || first_batch <= self.commit_state.requested_flush_batch.load(SeqCst);
-            self.start_flush_if_due(first_batch, is_flush_requested);
+            let are_logs_due = manifest.split_merged_logs().1.len()
+                >= self.engine.config.flush_log_count
+                || manifest.get_merged_batch()
+                    < self.commit_state.requested_merge_batch.load(SeqCst);
+            let is_requested = first_batch <= self.commit_state.requested_flush_batch.load(SeqCst);
+            self.start_flush_if_due(&manifest, is_requested, are_logs_due);
         }
     }
 
@@ -75,18 +80,25 @@ impl Namespace {
         }
     }
 
-    /// Returns the last batch that both manifest objects have in runs.
-    pub(crate) fn get_flushed_batch(&self) -> u64 {
-        self.commit_state.flushed_batch.load(SeqCst)
+    /// Makes a flush or a merge of logs due until the log of the visible `batch` is no longer needed.
+    pub(crate) fn request_flush_or_merge(&self, batch: u64) {
+        if self.commit_state.requested_merge_batch.fetch_max(batch, SeqCst) < batch {
+            self.commit_wakeup.notify_one();
+        }
     }
 
-    pub(super) fn record_flushed_batch(&self, head: &Head) {
+    /// Returns the last batch that both manifest objects have in runs or merged logs.
+    pub(crate) fn get_merged_batch(&self) -> u64 {
+        self.commit_state.merged_batch.load(SeqCst)
+    }
+
+    pub(super) fn record_merged_batch(&self, head: &Head) {
         let older = match is_bug_planted("flushed_after_one_manifest") {
             true => Some(&head.manifest),
             false => head.other.manifest.as_ref(),
         };
-        let batch = older.map_or(0, |manifest| manifest.get_flushed_batch());
-        self.commit_state.flushed_batch.fetch_max(batch, SeqCst);
+        let batch = older.map_or(0, |manifest| manifest.get_merged_batch());
+        self.commit_state.merged_batch.fetch_max(batch, SeqCst);
     }
 
     /// Keeps the namespace from attaching until `batch` is flushed.
@@ -95,7 +107,7 @@ impl Namespace {
     }
 
     pub(super) fn is_flush_overdue(&self) -> bool {
-        self.get_flushed_batch() < self.commit_state.overdue_batch.load(SeqCst)
+        self.get_merged_batch() < self.commit_state.overdue_batch.load(SeqCst)
     }
 
     pub(super) fn is_leaving(&self) -> bool {

@@ -306,7 +306,7 @@ impl Ledger {
         let mut timeline = self.timeline.lock();
         timeline.record_flushed_batch(proposal.get_flushed_batch());
         self.remove_expired_imports(&mut timeline, proposal);
-        let first_batch = proposal.logs.first().map_or(proposal.last_batch + 1, |log| log.batch);
+        let first_batch = proposal.get_flushed_batch() + 1;
         // A provisional run is rebuilt from its logs, whose entries have no time.
         let provisional_runs =
             proposal.tree.runs.iter().rev().filter(|run| !run.source_logs.is_empty());

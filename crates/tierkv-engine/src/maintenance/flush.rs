@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
+use tierkv_format::Manifest;
 use tierkv_runtime::TaskClass;
 use tierkv_tree::FlushInput;
 
 use crate::commit::Change;
 use crate::error::EngineError;
 use crate::namespace::Namespace;
+use crate::rows::UnflushedSize;
 
 impl Namespace {
     /// Returns whether commits must wait for a flush, which is then due or running.
@@ -22,9 +24,9 @@ impl Namespace {
             || (size.batch_count > 0 && pool.get_used_bytes() >= pool.get_limit_bytes())
     }
 
-    /// Returns whether the unflushed rows are large enough for a flush, and no flush is running.
-    fn is_flush_due(&self, is_requested: bool) -> bool {
-        let (pool, size) = (&self.engine.memtable_memory, self.rows.measure_unflushed());
+    /// Returns whether unflushed rows of `size` are large enough for a flush.
+    fn is_flush_due(&self, size: UnflushedSize) -> bool {
+        let pool = &self.engine.memtable_memory;
         let (used_bytes, limit_bytes) = (pool.get_used_bytes(), pool.get_limit_bytes());
         // A flush copies its short rows, and later writes need room until it ends.
         let is_memory_low = || {
@@ -33,19 +35,28 @@ impl Namespace {
                 && (used_bytes >= limit_bytes / 5 * 3 || self.get_published().get_open_attachment().is_none())
                 && size.memory_bytes * self.engine.namespaces.lock().len() >= used_bytes
         };
-        !size.is_flush_running
-            && (is_requested
-                || size.log_bytes >= self.engine.config.memtable_bytes
-                || used_bytes >= limit_bytes
-                || is_memory_low())
+        size.log_bytes >= self.engine.config.memtable_bytes
+            || used_bytes >= limit_bytes
+            || is_memory_low()
     }
 
-    /// `first_batch`, the oldest unflushed one, is visible. No batch is published during the call.
-    pub(crate) fn start_flush_if_due(self: &Arc<Self>, first_batch: u64, is_requested: bool) {
-        if self.is_flush_due(is_requested) {
-            let byte_count = self.rows.measure_unflushed().memory_bytes;
-            let last_batch = self.writer.begin_flush();
-            let flush = self.clone().run_flush(first_batch, last_batch, byte_count);
+    /// A visible batch is not in the runs of the published `manifest`. No batch is published during the
+    /// call. If only `are_logs_due`, a merge of logs may replace the flush.
+    pub(crate) fn start_flush_if_due(
+        self: &Arc<Self>,
+        manifest: &Manifest,
+        is_requested: bool,
+        are_logs_due: bool,
+    ) {
+        let size = self.rows.measure_unflushed();
+        if !size.is_flush_running
+            && (is_requested
+                || self.is_flush_due(size)
+                || (are_logs_due && !self.try_start_log_merge(manifest, size)))
+        {
+            let (first_batch, last_batch) =
+                (manifest.get_flushed_batch() + 1, self.writer.begin_flush());
+            let flush = self.clone().run_flush(first_batch, last_batch, size.memory_bytes);
             self.spawn_task(TaskClass::Background, flush.map(drop));
         }
     }

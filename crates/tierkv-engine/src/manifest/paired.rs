@@ -71,9 +71,10 @@ impl PairedManifest for Manifest {
         {
             assert!(old <= new, "{proposal:?} lowers {name} from {old} to {new}");
         }
-        let batches = proposal.logs.iter().map(|log| log.batch).chain([proposal.last_batch + 1]);
+        let batches = proposal.logs.iter().map(|log| (log.get_first_batch(), log.batch));
+        let end = proposal.last_batch + 1;
         assert!(
-            batches.is_sorted_by(|left, right| left < right),
+            batches.chain([(end, end)]).is_sorted_by(|left, right| left.1 < right.0),
             "{proposal:?} has unordered logs"
         );
         let mut earlier = proposal.attachments.iter().rev().skip(1);

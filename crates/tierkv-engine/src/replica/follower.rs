@@ -316,7 +316,14 @@ impl Follower {
         let is_prefix = (latest.flushed_batch..=self.visible_batch).contains(&flushed_batch)
             && self.visible_batch <= manifest.last_batch
             && self.cleared_through_batch == manifest.tree.cleared_through_batch
-            && self.replica.logs.lock().has_same_logs(logs, flushed_batch, self.visible_batch);
+            && (manifest.split_merged_logs().0.iter()).all(|log| {
+                log.segment.id.epoch == self.replica.epoch && log.batch <= self.visible_batch
+            })
+            && self.replica.logs.lock().has_same_logs(
+                logs,
+                manifest.get_merged_batch(),
+                self.visible_batch,
+            );
         let rows = self.rows.take_if(|_| is_prefix)?;
         self.announce_state();
         let tree = latest.tree.open_version(manifest.tree.clone());

@@ -87,19 +87,20 @@ impl ReceivedLogs {
             .then(|| (log, batch.entry.clone()))
     }
 
-    /// Returns whether the received batches after `flushed_batch` and through `last_batch` are
-    /// exactly those of `logs`, with the same checksums.
+    /// Returns whether the received batches after `merged_batch` and through `last_batch` are
+    /// exactly those of the unmerged `logs`, with the same checksums.
     pub(super) fn has_same_logs(
         &self,
         logs: &[LogEntry],
-        flushed_batch: u64,
+        merged_batch: u64,
         last_batch: u64,
     ) -> bool {
         let received =
-            (self.0.range(flushed_batch + 1..).take_while(|(number, _)| **number <= last_batch))
+            (self.0.range(merged_batch + 1..).take_while(|(number, _)| **number <= last_batch))
                 .filter_map(|(_, (batch, _))| batch.decode_entry())
                 .map(|log| (log.batch, log.segment.checksum));
-        let stored = logs.iter().take_while(|log| log.batch <= last_batch);
+        let stored =
+            logs.iter().filter(|log| !log.is_merged()).take_while(|log| log.batch <= last_batch);
         received.eq(stored.map(|log| (log.batch, log.segment.checksum)))
     }
 }

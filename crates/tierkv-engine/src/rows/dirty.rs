@@ -1,6 +1,7 @@
 //! The positions that the published, unflushed batches wrote. Flushes and scans merge them into
 //! record order, which the row index does not keep.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use tierkv_cache::{CacheLoan, LockedIndex};
@@ -8,6 +9,7 @@ use tierkv_format::Position;
 use tierkv_format::key::is_request;
 use tierkv_runtime::{MemoryPool, Reservation};
 
+use super::large_values::{LargeValues, LargeWrite};
 use super::merged_positions::MergedPositions;
 
 struct DirtyBatch {
@@ -25,6 +27,11 @@ pub(crate) struct UnflushedSize {
     pub memory_bytes: usize,
     pub batch_count: usize,
     pub data_key_count: usize,
+    /// The large values that a flush would write whole, and that their next changes would log whole.
+    pub large_value_bytes: usize,
+    /// The weighted log bytes, without the first whole copy of each of those values.
+    pub change_bytes: usize,
+    /// A merge of logs counts too.
     pub is_flush_running: bool,
 }
 
@@ -36,6 +43,9 @@ pub(super) struct DirtyBatches {
     data_key_count: usize,
     /// The last batch of the running flush.
     flush_cut: Option<u64>,
+    pub is_merging_logs: bool,
+    /// Covers the batches that no running flush does.
+    pub large_values: LargeValues,
     /// The running flush keeps the replaced versions allocated.
     pub is_holding_versions: bool,
     reservation: Reservation,
@@ -50,16 +60,27 @@ impl DirtyBatches {
             log_bytes: 0,
             data_key_count: 0,
             flush_cut: None,
+            is_merging_logs: false,
+            large_values: LargeValues::default(),
             is_holding_versions: false,
             reservation: pool.force_reserve(0),
             loan,
         }
     }
 
-    pub fn add_batch(&mut self, number: u64, positions: Arc<[Position]>, log_bytes: usize) {
+    pub fn add_batch<'a>(
+        &mut self,
+        number: u64,
+        positions: Arc<[Position]>,
+        log_bytes: usize,
+        large_writes: impl Iterator<Item = LargeWrite<'a>>,
+    ) {
         if !positions.is_empty() {
             self.position_count += positions.len();
-            self.log_bytes += if Some(number) > self.flush_cut { log_bytes } else { 0 };
+            if Some(number) > self.flush_cut {
+                self.log_bytes += log_bytes;
+                self.large_values.add_batch(log_bytes, large_writes);
+            }
             self.batches.push(DirtyBatch { number, positions, log_bytes });
         }
     }
@@ -71,7 +92,8 @@ impl DirtyBatches {
         self.loan.resize(paged_bytes);
         let uncovered_bytes = paged_bytes - self.loan.get_byte_count();
         let row_bytes = usage.byte_count - usage.large_paged_bytes.saturating_sub(uncovered_bytes);
-        let byte_count = row_bytes + held_bytes + self.position_count * size_of::<Position>();
+        let position_bytes = self.position_count * size_of::<Position>();
+        let byte_count = row_bytes + held_bytes + position_bytes + self.large_values.chain_bytes;
         self.data_key_count = usage.data_key_count;
         match byte_count.checked_sub(self.reservation.get_byte_count()) {
             _ if index.is_closed() => self.discard_batches(),
@@ -87,7 +109,9 @@ impl DirtyBatches {
             memory_bytes: self.reservation.get_byte_count(),
             batch_count: self.batches.len(),
             data_key_count: self.data_key_count,
-            is_flush_running: self.flush_cut.is_some(),
+            large_value_bytes: self.large_values.value_bytes,
+            change_bytes: self.large_values.change_bytes,
+            is_flush_running: self.flush_cut.is_some() || self.is_merging_logs,
         }
     }
 
@@ -95,7 +119,22 @@ impl DirtyBatches {
         assert!(self.flush_cut.replace(cut).is_none(), "another flush is running");
         let later_batches = self.batches.iter().filter(|batch| batch.number > cut);
         self.log_bytes = later_batches.map(|batch| batch.log_bytes).sum();
-        self.is_holding_versions = true;
+        (self.is_holding_versions, self.large_values) = (true, LargeValues::default());
+    }
+
+    /// Replaces `batches` with their merged log, which has `positions` and `log_bytes`.
+    pub fn merge_batches(
+        &mut self,
+        batches: RangeInclusive<u64>,
+        positions: Arc<[Position]>,
+        log_bytes: usize,
+    ) {
+        let start = self.batches.partition_point(|batch| batch.number < *batches.start());
+        let end = self.batches.partition_point(|batch| batch.number <= *batches.end());
+        let merged = DirtyBatch { number: *batches.end(), positions, log_bytes };
+        self.batches.splice(start..end, [merged]);
+        self.log_bytes = self.batches.iter().map(|batch| batch.log_bytes).sum();
+        self.count_positions();
     }
 
     /// Removes the batches of the running flush, and returns its cut.
@@ -120,19 +159,26 @@ impl DirtyBatches {
     }
 
     pub fn discard_batches(&mut self) {
-        self.batches = Vec::new();
+        (self.batches, self.large_values) = (Vec::new(), LargeValues::default());
         self.loan.resize(0);
         self.reservation.shrink(usize::MAX);
     }
 
-    /// Returns the positions from `first_position` on that the batches through `last_batch` wrote.
-    pub fn merge_positions(&self, first_position: Position, last_batch: u64) -> MergedPositions {
-        MergedPositions::new(self.list_positions(last_batch), first_position)
+    /// Returns the positions from `first_position` on that `batches` wrote.
+    pub fn merge_positions(
+        &self,
+        first_position: Position,
+        batches: RangeInclusive<u64>,
+    ) -> MergedPositions {
+        MergedPositions::new(self.list_positions(batches), first_position)
     }
 
-    /// Returns the positions of each batch through `last_batch`.
-    pub fn list_positions(&self, last_batch: u64) -> impl Iterator<Item = Arc<[Position]>> {
-        let batches = self.batches.iter().take_while(move |batch| batch.number <= last_batch);
+    /// Returns the positions of each of `batches`.
+    pub fn list_positions(
+        &self,
+        batches: RangeInclusive<u64>,
+    ) -> impl Iterator<Item = Arc<[Position]>> {
+        let batches = self.batches.iter().filter(move |batch| batches.contains(&batch.number));
         batches.map(|batch| batch.positions.clone())
     }
 

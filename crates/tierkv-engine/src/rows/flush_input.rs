@@ -1,11 +1,15 @@
 //! Collects the dirty rows as of one exact batch, while writes continue.
 
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
 use bytes::Bytes;
-use tierkv_cache::OwnedRow;
+use tierkv_cache::{OwnedRow, Row};
 use tierkv_format::{Position, Record, RecordKind, RecordRef};
 use tierkv_runtime::instrument::record_probe;
 use tierkv_runtime::{MemoryPool, Reservation, yield_if_due};
 
+use super::large_values::EditChains;
 use super::{ROW_COST_BYTES, ROWS_PER_LOCK, RowState};
 use crate::error::ReadError;
 
@@ -13,7 +17,15 @@ use crate::error::ReadError;
 const MAX_COPIED_BYTES: usize = 512;
 const BUFFER_BYTES: usize = 32 << 10;
 
-/// The input of a flush.
+/// A running merge of the logs of `batches`.
+pub(crate) struct LogMerge {
+    pub batches: RangeInclusive<u64>,
+    /// The memory of the unflushed rows.
+    pub byte_count: usize,
+    chains: EditChains,
+}
+
+/// The input of a flush, or of a merge of logs.
 pub(crate) struct FlushRows {
     /// Each holds whole records, all in record order.
     parts: Vec<Bytes>,
@@ -53,13 +65,65 @@ impl RowState {
         })
     }
 
+    /// Starts a merge of the logs from `first_batch` through the published batch.
+    pub fn begin_log_merge(&self, first_batch: u64) -> LogMerge {
+        let mut dirty = self.dirty.lock();
+        (dirty.is_merging_logs, dirty.is_holding_versions) = (true, true);
+        let last_batch = self.index.update(|index| {
+            index.hold_batch(Some(index.get_published_batch()));
+            index.get_published_batch()
+        });
+        let (byte_count, chains) =
+            (dirty.get_size().memory_bytes, dirty.large_values.take_chains());
+        LogMerge { batches: first_batch..=last_batch, byte_count, chains }
+    }
+
+    /// Ends the merge of `batches`. `merged_log` has the positions and the length of its published log.
+    pub fn finish_log_merge(
+        &self,
+        batches: RangeInclusive<u64>,
+        merged_log: Option<(Arc<[Position]>, usize)>,
+    ) {
+        let mut dirty = self.dirty.lock();
+        dirty.is_merging_logs = false;
+        // A FLUSHALL has removed positions since they were collected.
+        if let Some((positions, log_bytes)) =
+            merged_log.filter(|_| !self.index.has_unflushed_clear())
+        {
+            dirty.merge_batches(batches, positions, log_bytes);
+        }
+        self.index.update(|index| dirty.update_reservation(index));
+    }
+
+    /// Returns the records of the merged log. Copies count in `pool`.
+    pub async fn collect_merged_rows(
+        &self,
+        merge: &LogMerge,
+        pool: &MemoryPool,
+    ) -> Result<FlushRows, ReadError> {
+        self.collect_rows(merge.batches.clone(), &merge.chains, pool).await
+    }
+
     /// Returns the rows of the running flush, whose `cut` must be published. Copies count in `pool`.
     pub async fn collect_flush_rows(
         &self,
         cut: u64,
         pool: &MemoryPool,
     ) -> Result<FlushRows, ReadError> {
-        let mut merged = self.dirty.lock().merge_positions(0, cut);
+        self.collect_rows(0..=cut, &EditChains::default(), pool).await
+    }
+
+    /// Returns the last version of each key in `batches`, whose end is held, or its edit in `chains`.
+    async fn collect_rows(
+        &self,
+        batches: RangeInclusive<u64>,
+        chains: &EditChains,
+        pool: &MemoryPool,
+    ) -> Result<FlushRows, ReadError> {
+        let mut merged = self.dirty.lock().merge_positions(0, batches.clone());
+        let (first_batch, cut) = batches.into_inner();
+        let find_edit =
+            |row: Row<'_>| chains.find_edit(row.get_record(), row.get_batch(), first_batch);
         let (mut parts, mut buffer) = (Vec::new(), bytes::BytesMut::new());
         let (mut record_count, mut valueless_positions, mut paged_hashes) =
             (0, Vec::new(), Vec::new());
@@ -68,19 +132,21 @@ impl RowState {
             positions.clear();
             positions.extend(merged.by_ref().take(ROWS_PER_LOCK));
             self.prefetch_rows(positions.iter().copied());
-            let (mut copied_bytes, mut paged_rows) = (0, Vec::new());
+            let (mut copied_bytes, mut encoded_rows) = (0, Vec::new());
             self.index.update(|index| {
                 for position in &positions {
-                    for row in index.list_dirty_rows(*position, cut) {
+                    let rows = index.list_dirty_rows(*position, cut).into_iter();
+                    for row in rows.filter(|row| row.get_batch() >= first_batch) {
                         let record = row.get_record();
                         let (bytes, paged_value) = record.into_parts();
-                        let is_shared = bytes.len() > MAX_COPIED_BYTES || paged_value.is_some();
+                        let needs_encoding = paged_value.is_some() || find_edit(row).is_some();
+                        let is_shared = bytes.len() > MAX_COPIED_BYTES || needs_encoding;
                         let is_full = buffer.capacity() - buffer.len() < bytes.len();
                         if (is_shared || is_full) && !buffer.is_empty() {
                             parts.push(buffer.split().freeze());
                         }
-                        if paged_value.is_some() {
-                            paged_rows.push((parts.len(), row.share()));
+                        if needs_encoding {
+                            encoded_rows.push((parts.len(), row.share()));
                             parts.push(Bytes::new());
                         } else if is_shared {
                             parts.push(Bytes::from_owner(row.share()));
@@ -96,13 +162,18 @@ impl RowState {
                 }
             });
             reservation.force_grow(copied_bytes + positions.len() * size_of::<Record>());
-            for (part_index, row) in paged_rows {
-                record_probe("engine.paged_row_flushed");
-                let mut bytes = Vec::new();
-                row.view().get_record().append_encoded_in_steps(&mut bytes, yield_if_due).await;
+            for (part_index, row) in encoded_rows {
+                let (mut bytes, edit) = (Vec::new(), find_edit(row.view()));
+                if let Some(edit) = edit {
+                    record_probe("engine.edits_merged");
+                    edit.append_record(&mut bytes, row.view().get_record());
+                } else {
+                    record_probe("engine.paged_row_flushed");
+                    row.view().get_record().append_encoded_in_steps(&mut bytes, yield_if_due).await;
+                }
                 reservation.force_grow(bytes.len());
                 parts[part_index] = bytes.into();
-                if row.view().get_record().get_kind() == RecordKind::Hash {
+                if RecordRef::from_encoded(&parts[part_index]).get_kind() == RecordKind::Hash {
                     paged_hashes.push((row.view().get_batch(), parts[part_index].clone()));
                 }
             }

@@ -5,6 +5,7 @@
 
 mod dirty;
 mod flush_input;
+mod large_values;
 mod loader;
 mod merged_positions;
 mod replica;
@@ -23,6 +24,8 @@ use tierkv_tree::{LogContent, Tree};
 
 use self::dirty::DirtyBatches;
 pub(crate) use self::dirty::UnflushedSize;
+pub(crate) use self::flush_input::LogMerge;
+pub(crate) use self::large_values::LargeWrite;
 use self::loader::Loader;
 pub(crate) use self::view::{DirtyPage, Runs, Source, View};
 use crate::engine::Engine;
@@ -81,7 +84,7 @@ impl RowState {
             }
             None => {
                 let flushed_batch =
-                    logs.first().map_or(manifest.last_batch, |log| log.entry.batch - 1);
+                    logs.first().map_or(manifest.last_batch, |log| log.entry.get_first_batch() - 1);
                 Self::new(engine, pool, tree, flushed_batch)
             }
         };
@@ -89,7 +92,7 @@ impl RowState {
         engine.row_cache.promote_index(slot_map, manifest.namespace as NamespaceId, &state.index);
         for log in logs {
             let is_cleared = Some(log.entry.batch) <= manifest.tree.cleared_through_batch;
-            state.replay_log(log, is_cleared).await;
+            state.replay_log_after(log, is_cleared, manifest.get_merged_batch()).await;
         }
         state.index.update(|index| index.publish(manifest.last_batch));
         state
@@ -97,6 +100,11 @@ impl RowState {
 
     /// Makes `log` visible. If `is_cleared`, a FLUSHALL has followed it.
     pub async fn replay_log(&self, log: LogContent, is_cleared: bool) {
+        self.replay_log_after(log, is_cleared, 0).await;
+    }
+
+    /// Like [`Self::replay_log`]. The rows through `merged_batch` have the last batch of their merged log.
+    async fn replay_log_after(&self, log: LogContent, is_cleared: bool, merged_batch: u64) {
         let LogContent { entry, mut records, damaged } = log;
         assert!(damaged.is_empty(), "the log of batch {} is unreadable", entry.batch);
         records.retain(|record| !is_cleared || is_request(record.get_position()));
@@ -104,7 +112,7 @@ impl RowState {
             self.prefetch_rows(records.iter().map(|record| record.get_position()));
             self.index.update(|index| {
                 for record in records {
-                    index.write(replay_record(index, record.view()), entry.batch);
+                    index.write(replay_record(index, record.view(), merged_batch), entry.batch);
                 }
             });
             yield_if_due(
@@ -114,7 +122,7 @@ impl RowState {
         }
         let log_bytes = records.iter().map(|record| record.as_bytes().len()).sum();
         let positions = records.iter().map(|record| record.get_position()).collect();
-        self.publish_batch(entry.batch, positions, log_bytes);
+        self.publish_batch(entry.batch, positions, log_bytes, std::iter::empty());
     }
 
     fn prefetch_rows(&self, positions: impl Iterator<Item = Position> + Clone) {
@@ -143,9 +151,15 @@ impl RowState {
     }
 
     /// Makes the versions of `batch` visible. `positions` are those of its records, in order.
-    pub fn publish_batch(&self, batch: u64, positions: Arc<[Position]>, log_bytes: usize) {
+    pub fn publish_batch<'a>(
+        &self,
+        batch: u64,
+        positions: Arc<[Position]>,
+        log_bytes: usize,
+        large_writes: impl Iterator<Item = LargeWrite<'a>>,
+    ) {
         let mut dirty = self.dirty.lock();
-        dirty.add_batch(batch, positions, log_bytes);
+        dirty.add_batch(batch, positions, log_bytes, large_writes);
         self.index.update(|index| {
             index.publish(batch);
             dirty.update_reservation(index);
@@ -229,14 +243,20 @@ impl RowState {
 }
 
 /// Returns the version that a logged `record` stands for, given the earlier logs in `index`.
-fn replay_record(index: &LockedIndex<'_, '_>, record: RecordRef<'_>) -> OwnedRow {
+fn replay_record(
+    index: &LockedIndex<'_, '_>,
+    record: RecordRef<'_>,
+    merged_batch: u64,
+) -> OwnedRow {
     if record.get_kind() != RecordKind::Edit {
         return OwnedRow::from_record(record);
     }
     record_probe("engine.edit_replayed");
     let base = index.get_newest(record.get_key()).0.into_row();
-    let find_version =
-        |batch| base.filter(|row| row.get_batch() == batch).map(|row| row.get_record());
+    let find_version = |batch: u64| {
+        let row = base.filter(|row| (batch..=batch.max(merged_batch)).contains(&row.get_batch()));
+        row.map(|row| row.get_record())
+    };
     let resolved = replay_edit(record, find_version).unwrap_or_else(|error| {
         tracing::error!(%error, "cannot replay an edit; its key returns CORRUPT until it is replaced");
         record.mark_as_damaged().expect("an edit is not marked")

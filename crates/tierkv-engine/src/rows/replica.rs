@@ -24,7 +24,7 @@ impl RowState {
             let mut dirty = self.dirty.lock();
             dirty.begin_flush(flushed_batch);
             dirty.is_holding_versions = false;
-            dirty.list_positions(flushed_batch).collect::<Vec<_>>()
+            dirty.list_positions(0..=flushed_batch).collect::<Vec<_>>()
         };
         self.apply_tree(tree, true);
         // The flush has added times to the ledger entries, so their versions in RAM are outdated.

@@ -144,7 +144,7 @@ impl RowState {
         byte_limit: usize,
     ) -> Result<DirtyPage, ReadError> {
         let ((records, next), runs) = self.read_snapshot(|snapshot| {
-            let positions = self.dirty.lock().merge_positions(cursor, u64::MAX);
+            let positions = self.dirty.lock().merge_positions(cursor, 0..=u64::MAX);
             let (mut records, mut byte_count) = (Vec::<Record>::new(), 0);
             for position in positions {
                 if byte_count >= byte_limit && position > cursor {

@@ -135,7 +135,7 @@ impl Members {
 
         for (id, batch, log_number) in self.state.list_oldest_batches() {
             if self.flush_schedule.is_flush_due(id, log_number) {
-                self.unflushed_namespaces[&id].request_flush(batch);
+                self.unflushed_namespaces[&id].request_flush_or_merge(batch);
             }
         }
         let log_count = get_cycle_log_count(&self.engine.config, self.members.len());
@@ -191,8 +191,7 @@ impl Members {
             self.members.values().any(|member| member.membership.namespace.is_fenced());
         self.unflushed_namespaces.retain(|id, namespace| {
             let is_fenced = namespace.is_fenced();
-            let is_unflushed =
-                self.state.record_flush(*id, namespace.get_flushed_batch()).is_some();
+            let is_unflushed = self.state.record_flush(*id, namespace.get_merged_batch()).is_some();
             has_fenced_namespace |= is_fenced && is_unflushed;
             is_unflushed
         });

@@ -19,6 +19,7 @@ use tierkv_runtime::{MemoryPool, Reservation, yield_if_due};
 
 use super::admission::Admission;
 use super::transaction::{Content, Difference, Version};
+use crate::rows::LargeWrite;
 
 /// The version's header, its slot in the index, and its entry.
 const RECORD_OVERHEAD_BYTES: usize = 128;
@@ -79,6 +80,8 @@ struct Order {
     encoded: Vec<u8>,
     /// Those of `entry_indexes` whose row is paged, and is logged whole.
     paged_indexes: Vec<u32>,
+    /// The entry index, the length and the part of `replay_bytes` of each row that is edited or paged.
+    changing_rows: Vec<[u32; 3]>,
     replay_bytes: usize,
 }
 
@@ -197,6 +200,18 @@ impl Batch {
     /// Returns the length of a log of whole records whose replay takes as long as this batch's.
     pub fn get_replay_bytes(&self) -> usize {
         self.get_order().replay_bytes
+    }
+
+    /// Returns the rows of at least `min_bytes` that are edited or paged.
+    pub fn list_large_writes(&self, min_bytes: usize) -> impl Iterator<Item = LargeWrite<'_>> {
+        let rows = self.get_order().changing_rows.iter();
+        rows.filter(move |[_, length, _]| *length as usize >= min_bytes).map(
+            |[index, _, log_bytes]| {
+                let entry = &self.entries[*index as usize];
+                let (record, edit) = (self.get_record(entry), self.get_edit(entry));
+                LargeWrite { record, edit, log_bytes: *log_bytes as usize }
+            },
+        )
     }
 
     /// Returns whether `admission` allows `byte_count` more bytes.
@@ -457,9 +472,11 @@ impl Batch {
                 });
             }
             let (mut encoded, mut paged_indexes, mut replay_bytes) = (Vec::new(), Vec::new(), 0);
+            let mut changing_rows = Vec::new();
             for (_, index) in &order {
                 let entry = &self.entries[*index as usize];
                 let record = self.get_record(entry);
+                let former_bytes = replay_bytes;
                 replay_bytes += self.get_logged_length(entry);
                 if let Some(edit) = self.get_edit(entry) {
                     record_probe("engine.edit_logged");
@@ -467,11 +484,16 @@ impl Batch {
                     replay_bytes += scale_edited_bytes(record, edit.value_length as usize);
                 } else if record.get_paged_value().is_some() {
                     paged_indexes.push(*index);
+                } else {
+                    continue;
                 }
+                let log_bytes = replay_bytes - former_bytes;
+                changing_rows.push([*index, record.get_length() as u32, log_bytes as u32]);
             }
             Order {
                 encoded,
                 paged_indexes,
+                changing_rows,
                 replay_bytes,
                 positions: order.iter().map(|(position, _)| *position).collect(),
                 entry_indexes: order.iter().map(|(_, index)| *index).collect(),

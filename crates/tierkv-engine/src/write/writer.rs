@@ -415,7 +415,9 @@ impl Writer {
             imported_positions,
             batch.list_expiry_times(),
         );
-        self.context.rows.publish_batch(number, batch.list_positions(), batch.get_replay_bytes());
+        let (positions, log_bytes) = (batch.list_positions(), batch.get_replay_bytes());
+        let large_writes = batch.list_large_writes(self.context.engine.config.large_value_bytes);
+        self.context.rows.publish_batch(number, positions, log_bytes, large_writes);
         state.expiry_dependencies.remove_batches(number);
         state.horizon.remove_batches(number);
         state.queued_clear_batch.take_if(|batch| *batch <= number);

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 use crate::harness::{Cluster, Node, get_reply, sleep_seconds};
 
 /// Submits an HSET of `fields`, as the command layer does.
-fn set_fields(node: &Node, key: &str, fields: std::ops::Range<usize>, value: String) -> Ticket {
+pub fn set_fields(node: &Node, key: &str, fields: std::ops::Range<usize>, value: String) -> Ticket {
     set_expiring_fields(node, key, fields, value, None)
 }
 
@@ -55,7 +55,7 @@ fn set_expiring_fields(
     }))
 }
 
-async fn read_record(node: &Node, key: &str) -> Result<Record, ReadError> {
+pub async fn read_record(node: &Node, key: &str) -> Result<Record, ReadError> {
     Ok(node
         .namespace
         .read(&[node.hash_key(key)])

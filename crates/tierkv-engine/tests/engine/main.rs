@@ -13,6 +13,7 @@ mod large_requests;
 mod ledger;
 mod ledger_times;
 mod memory;
+mod merged_logs;
 mod model;
 mod prefix_drops;
 mod reads;

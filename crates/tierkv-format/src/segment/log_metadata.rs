@@ -21,6 +21,9 @@ pub struct LogMetadata {
     /// The digests of earlier logs, by batch. A manifest that names this log omits them.
     #[prost(btree_map = "uint64, message", tag = "3")]
     pub earlier_digests: BTreeMap<u64, PositionDigest>,
+    /// The first and the last batch of a merged log. Empty in any other.
+    #[prost(uint64, repeated, tag = "4")]
+    pub merged_batches: Vec<u64>,
 }
 
 impl LogMetadata {

@@ -10,6 +10,7 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use tierkv_format::edit::{Edit, resolve_edit};
 use tierkv_format::ledger::{LedgerEntry, UnrecordedExpiry};
+use tierkv_format::segment::LogMetadata;
 use tierkv_format::segment::{BlockRecords, DamageFilter, PositionDigest, decode_blocks};
 use tierkv_format::stream::StreamLogFooter;
 use tierkv_format::{
@@ -30,8 +31,10 @@ use crate::tree::Tree;
 use crate::writer::{RunSize, RunWriter, Uploader};
 
 struct IntactLog {
-    /// The low 32 bits of the batch number.
+    /// The low 32 bits of the number of the last batch.
     batch: u32,
+    /// The number of earlier batches that a merged log holds.
+    earlier_batch_count: u32,
     /// In record order.
     records: Vec<Record>,
 }
@@ -75,16 +78,16 @@ impl IntactLogs {
         marked: Option<RecordRef<'_>>,
     ) -> Option<Record> {
         let find_logged = |range: &DamagedRange| {
-            let IntactLog { batch, records } = &self.0[&range.info.object];
+            let IntactLog { batch, earlier_batch_count, records } = &self.0[&range.info.object];
             let index = records.binary_search_by(|record| record.get_key().cmp(&key)).ok()?;
-            Some((*batch, records[index].view()))
+            Some((*batch, records[index].view(), *earlier_batch_count))
         };
         let logged: Vec<_> =
             ranges.iter().filter(|range| range.affects(key.position)).map(find_logged).collect();
         let (mut marked_edits, mut marked_whole) = (Vec::new(), None);
         for record in marked.into_iter().flat_map(RecordRef::list_marked_versions) {
             match Edit::from_record(record).ok()? {
-                Some(edit) => marked_edits.push((edit.batch as u32, record)),
+                Some(edit) => marked_edits.push((edit.batch as u32, record, 0)),
                 None => marked_whole = Some(record),
             }
         }
@@ -98,7 +101,7 @@ impl IntactLogs {
         let find_version = |batch: u64| {
             let mut versions = logged.iter().flatten().chain(&marked_edits);
             versions
-                .find(|version| version.0 == batch as u32)
+                .find(|version| version.0.wrapping_sub(batch as u32) <= version.2)
                 .map(|version| version.1)
                 .or(marked_whole)
         };
@@ -258,8 +261,15 @@ async fn read_log(tree: &Tree, id: SegmentId) -> Result<Option<IntactLog>, ReadE
     let is_whole = |range: &RangeInclusive<Position>| {
         starts.contains(range.start()) && ends.contains(range.end())
     };
+    let metadata = LogMetadata::from_segment(&info, &bytes).unwrap_or_default();
+    let (batch, earlier_batch_count) = match metadata.merged_batches[..] {
+        [first_batch, last_batch] => {
+            (last_batch as u32, last_batch.wrapping_sub(first_batch) as u32)
+        }
+        _ => (batch, 0),
+    };
     Ok((decoded.damaged.is_empty() && join_ranges(tree, id).iter().all(is_whole))
-        .then_some(IntactLog { batch, records }))
+        .then_some(IntactLog { batch, earlier_batch_count, records }))
 }
 
 /// Returns the low bits of the batch number, the description and the bytes of the segment of

@@ -32,6 +32,23 @@ fn seeds_pass_with_collections() {
     assert!(missing_probes.is_empty(), "no seed reached {missing_probes:?}");
 }
 
+#[test]
+fn seeds_pass_with_merged_logs() {
+    let mut missing_probes = BTreeSet::from(["engine.logs_merged", "engine.edits_merged"]);
+    for seed in 0..120 {
+        let parameters = Parameters::draw(seed).with_merged_logs();
+        let parameters = match seed % 3 {
+            0 => parameters,
+            1 => parameters.with_collections(),
+            _ => parameters.with_collections().with_replicas(),
+        };
+        let report = run_scenario(seed, parameters, None, run_random_scenario);
+        expect_success(seed, &report);
+        missing_probes.retain(|name| !report.probe_counts.contains_key(*name));
+    }
+    assert!(missing_probes.is_empty(), "no seed reached {missing_probes:?}");
+}
+
 /// Only a failure that the clients of collections report counts.
 fn check_detection(bug: &'static str, expected_check: Check) {
     let is_detected = |seed: &u64| {
