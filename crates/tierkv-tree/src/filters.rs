@@ -328,10 +328,11 @@ impl Source {
         if let Some(slot) = &slot {
             self.fill_ram(segment, &frames, slot).await?;
         }
-        context
-            .disk_cache
-            .write_metadata(self.namespace, segment.id, &frames.list_metadata(segment))
-            .await;
+        let (disk_cache, blocks) = (&context.disk_cache, frames.list_metadata(segment));
+        match self.is_replica.load(std::sync::atomic::Ordering::Relaxed) {
+            true => disk_cache.write_standby_metadata(self.namespace, segment.id, &blocks).await,
+            false => disk_cache.write_metadata(self.namespace, segment.id, &blocks).await,
+        }
         Ok(())
     }
 

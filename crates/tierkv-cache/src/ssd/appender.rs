@@ -29,13 +29,13 @@ const MAX_PENDING_BYTES: usize = 32 << 20;
 const UNREAD_ROW_PERCENT: usize = 3;
 const READ_ROW_PERCENT: usize = 85;
 /// The heap memory of a buffered insert beyond its bytes.
-const PENDING_OVERHEAD_BYTES: usize = 128;
+pub(super) const PENDING_OVERHEAD_BYTES: usize = 128;
 /// Lets inserts into one segment share a page write.
 const APPEND_DELAY: Duration = Duration::from_millis(100);
 const CONCURRENT_APPEND_COUNT: usize = 8;
 /// A log entry takes 16 bytes of RAM, so this allows 1 GB for 2 TB.
 const CAPACITY_BYTES_PER_LOG_ENTRY: usize = 32 << 10;
-const MIN_LOG_ENTRY_LIMIT: usize = 128 << 10;
+const MIN_LOG_ENTRY_LIMIT: usize = 512 << 10;
 /// While inserts are waiting, the logs may exceed their limit by this fraction.
 const LOG_ENTRY_SLACK_DIVISOR: usize = 4;
 /// A log is read whole after a restart, so it is merged at this size or a quarter of its extract's.
@@ -124,11 +124,28 @@ impl Appender {
 
     /// Writes the buffered inserts, and then enforces the limits of space and index memory.
     pub async fn flush(&self) {
+        let take_segments =
+            || std::mem::take(&mut *self.segments_with_pending.lock()).into_values().collect();
+        self.write_segments(|| self.memory.get_used_bytes(), take_segments).await;
+    }
+
+    /// Is [`Self::flush`] for the inserts of `segment` alone.
+    pub async fn write_segment(&self, segment: Arc<Segment>) {
+        let byte_count = segment.sum_pending_bytes();
+        if byte_count > 0 {
+            self.write_segments(|| byte_count, || vec![segment]).await;
+        }
+    }
+
+    async fn write_segments(
+        &self,
+        count_bytes: impl FnOnce() -> usize,
+        take_segments: impl FnOnce() -> Vec<Arc<Segment>>,
+    ) {
         let mut log_finder = self.log_finder.lock().await;
-        let space = self.evictor.reserve_space(self.memory.get_used_bytes()).await;
+        let space = self.evictor.reserve_space(count_bytes()).await;
         let space_error = space.as_ref().err().map(io::Error::kind);
-        let segments = std::mem::take(&mut *self.segments_with_pending.lock());
-        stream::iter(segments.into_values())
+        stream::iter(take_segments())
             .for_each_concurrent(CONCURRENT_APPEND_COUNT, |segment| {
                 self.flush_segment(segment, space_error)
             })
@@ -156,7 +173,7 @@ impl Appender {
             Err(_) => _ = device.counts.dropped_inserts_total.inc_by(pending.len() as u64),
             Ok(()) => {}
         }
-        segment.remove_pending(&pending);
+        segment.remove_pending(pending.into_iter().map(|(key, _)| key));
     }
 
     async fn append_to_log(

@@ -10,9 +10,9 @@ use super::item::{Item, encode_metadata};
 use super::segment::{PendingKey, SegmentKey, UnwrittenGuard};
 use super::selection::Selection;
 use super::write_buffer::WriteBuffer;
-use super::{
-    AccessKind, COLD_HEAT, Components, DiskCache, FillSource, READ_HEAT, ReadOrigin, UNUSED_HEAT,
-};
+use super::{AccessKind, COLD_HEAT, Components, DiskCache, FillSource, ReadOrigin, UNUSED_HEAT};
+
+const MAX_DEFERRED_METADATA_BYTES: usize = 64 << 10;
 
 /// The right to write the file of a new segment.
 pub struct SegmentFill<'a>(&'a WriteBuffer, UnwrittenGuard);
@@ -33,9 +33,7 @@ impl SegmentFill<'_> {
 impl DiskCache {
     fn insert_item(&self, key: SegmentKey, item: Item<'_>, level: u8) {
         let Some(Components { appender, .. }) = &self.0 else { return };
-        let mut body = Vec::with_capacity(item.get_encoded_length());
-        item.encode(|piece| body.extend_from_slice(piece));
-        appender.insert(key, PendingKey::Item(item.get_position()), body, level);
+        appender.insert(key, PendingKey::Item(item.get_position()), item.to_bytes(), level);
     }
 
     /// Caches a row that was fetched for a client's read.
@@ -61,9 +59,31 @@ impl DiskCache {
         }
     }
 
-    /// Caches a row that a client of the owner of `namespace` has read.
+    /// Caches a row that a client of the owner of `namespace` has read. It reaches the disk within seconds,
+    /// and [`Self::flush`] does not wait for that.
     pub fn insert_standby_row(&self, namespace: NamespaceId, id: SegmentId, record: RecordRef<'_>) {
-        self.insert_item(SegmentKey { namespace, id }, Item::Row(record), READ_HEAT);
+        if let Some(Components { standby_writer, .. }) = &self.0 {
+            standby_writer.insert_row(SegmentKey { namespace, id }, record);
+        }
+    }
+
+    /// Like [`Self::write_metadata`], but small blocks wait like [`Self::insert_standby_row`], or for the
+    /// segment's extract.
+    pub async fn write_standby_metadata(
+        &self,
+        namespace: NamespaceId,
+        id: SegmentId,
+        blocks: &[(u64, Bytes)],
+    ) {
+        let Some(Components { standby_writer, .. }) = &self.0 else { return };
+        let byte_count: usize = blocks.iter().map(|(_, block)| block.len()).sum();
+        if byte_count > MAX_DEFERRED_METADATA_BYTES || standby_writer.is_half_full() {
+            return self.write_metadata(namespace, id, blocks).await;
+        }
+        for (offset, block) in blocks {
+            let key = SegmentKey { namespace, id };
+            standby_writer.insert_metadata(key, *offset, encode_metadata(*offset, block));
+        }
     }
 
     /// Records that the segment has no record at all at `position`, for any key.
@@ -182,11 +202,14 @@ impl DiskCache {
             let mut selection = Selection::new(rows.into_iter()).await;
             selection.limit_to_space(storage, key.namespace, write_buffer.get_buffered_bytes());
             let _space = evictor.reserve_space(selection.estimate_file_bytes()).await?;
-            let changes = selection.into_changes(storage.row_cache.as_deref(), is_whole).await;
-            match segment.lock_for_write().await.filter(|_| !changes.new_items.is_empty()) {
-                Some(guard) => storage.rewrite_file(&segment, &guard, changes).await,
-                None => Ok(()),
-            }
+            let mut changes = selection.into_changes(storage.row_cache.as_deref(), is_whole).await;
+            let guard = segment.lock_for_write().await.filter(|_| !changes.new_items.is_empty());
+            let Some(guard) = guard else { return Ok(()) };
+            let metadata_keys;
+            (metadata_keys, changes.new_metadata) = segment.list_pending_metadata();
+            storage.rewrite_file(&segment, &guard, changes).await?;
+            segment.remove_pending(metadata_keys);
+            io::Result::Ok(())
         };
         // The device has counted and logged any other error, and the rows are merely not cached.
         if Box::pin(write).await.is_err_and(|error| error.kind() == io::ErrorKind::TimedOut) {

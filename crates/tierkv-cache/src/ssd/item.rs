@@ -49,6 +49,12 @@ impl<'a> Item<'a> {
         }
     }
 
+    pub fn to_bytes(self) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(self.get_encoded_length());
+        self.encode(|piece| bytes.extend_from_slice(piece));
+        bytes
+    }
+
     pub fn get_encoded_length(self) -> usize {
         match self {
             Self::Row(record) => 1 + record.as_bytes().len(),

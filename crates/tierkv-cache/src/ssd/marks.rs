@@ -78,6 +78,16 @@ pub(super) async fn update_levels(
 ) -> io::Result<()> {
     let _levels_guard = segment.lock_levels().await;
     segment.update_pending_levels(positions, &mut update);
+    update_file_levels(device, segment, positions, update).await
+}
+
+/// Like [`update_levels`], without the pending rows. The caller holds the lock of the levels.
+pub(super) async fn update_file_levels(
+    device: &Device,
+    segment: &Segment,
+    positions: &[Position],
+    mut update: impl FnMut(usize, u8) -> u8 + Send,
+) -> io::Result<()> {
     let Some(file) = segment.load_file(device, ReadClass::Background).await? else { return Ok(()) };
     let log = file.load_log(device, ReadClass::Background).await?;
     if file.get_log_entry_count() > 0 {

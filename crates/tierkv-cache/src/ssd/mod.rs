@@ -34,6 +34,7 @@ mod row_heats;
 mod row_read;
 mod segment;
 mod selection;
+mod standby_writer;
 mod statistics;
 mod storage;
 #[cfg(test)]
@@ -64,6 +65,7 @@ use self::remover::Remover;
 pub use self::row_read::{RowLookup, RowRead, SegmentHandle};
 pub(crate) use self::segment::FILE_SUFFIX;
 use self::segment::{Segment, SegmentKey};
+use self::standby_writer::StandbyWriter;
 pub use self::statistics::DiskStatistics;
 use self::storage::Storage;
 pub use self::usage::{DiskUsage, SpaceUsage};
@@ -115,9 +117,10 @@ struct Components {
     storage: Arc<Storage>,
     evictor: Arc<Evictor>,
     appender: Arc<Appender>,
+    standby_writer: Arc<StandbyWriter>,
     write_buffer: Arc<WriteBuffer>,
     remover: Arc<Remover>,
-    _tasks: [Task<()>; 5],
+    _tasks: [Task<()>; 6],
 }
 
 /// A bounded cache of segment rows and metadata blocks. Any failure of the disk is a miss.
@@ -137,6 +140,7 @@ impl DiskCache {
         ));
         let evictor = Arc::new(Evictor::new(storage.clone()));
         let appender = Arc::new(Appender::new(storage.clone(), evictor.clone()));
+        let standby_writer = Arc::new(StandbyWriter::new(storage.clone(), appender.clone()));
         let write_buffer =
             Arc::new(WriteBuffer::new(storage.clone(), evictor.clone(), config.write_buffer_bytes));
         let remover = Arc::new(Remover::new(storage.clone()));
@@ -144,6 +148,7 @@ impl DiskCache {
             env.spawn(TaskClass::Background, storage.clone().run()),
             env.spawn(TaskClass::Background, evictor.clone().run()),
             env.spawn(TaskClass::Background, appender.clone().run()),
+            env.spawn(TaskClass::Background, standby_writer.clone().run()),
             env.spawn(TaskClass::Background, write_buffer.clone().run()),
             env.spawn(TaskClass::Background, remover.clone().run()),
         ];
@@ -151,6 +156,7 @@ impl DiskCache {
             storage,
             evictor,
             appender,
+            standby_writer,
             write_buffer,
             remover,
             _tasks,
@@ -250,12 +256,15 @@ impl DiskCache {
     }
 
     pub fn get_statistics(&self) -> DiskStatistics {
-        let Some(Components { storage, appender, write_buffer, .. }) = &self.0 else {
+        let Some(Components { storage, appender, standby_writer, write_buffer, .. }) = &self.0
+        else {
             return DiskStatistics::default();
         };
         DiskStatistics::collect(
             storage,
-            appender.get_pending_bytes() + write_buffer.get_buffered_bytes(),
+            appender.get_pending_bytes()
+                + standby_writer.get_pending_bytes()
+                + write_buffer.get_buffered_bytes(),
         )
     }
 }

@@ -353,6 +353,17 @@ impl Segment {
         self.state.lock().pending.iter().map(|(key, insert)| (*key, insert.body.clone())).collect()
     }
 
+    pub fn sum_pending_bytes(&self) -> usize {
+        self.state.lock().pending.values().map(|insert| insert.body.len()).sum()
+    }
+
+    /// Returns the keys and the bodies of the pending metadata blocks.
+    pub fn list_pending_metadata(&self) -> (Vec<PendingKey>, Vec<Bytes>) {
+        let state = self.state.lock();
+        let inserts = state.pending.range(PendingKey::Metadata(0)..);
+        inserts.map(|(key, insert)| (*key, insert.body.clone())).unzip()
+    }
+
     pub fn get_pending_level(&self, key: PendingKey) -> u8 {
         self.state.lock().pending.get(&key).map_or(COLD_HEAT, |insert| insert.level)
     }
@@ -381,9 +392,9 @@ impl Segment {
         }
     }
 
-    pub fn remove_pending(&self, written: &[(PendingKey, Bytes)]) {
+    pub fn remove_pending(&self, keys: impl IntoIterator<Item = PendingKey>) {
         let mut state = self.state.lock();
-        written.iter().for_each(|(key, _)| drop(state.pending.remove(key)));
+        keys.into_iter().for_each(|key| drop(state.pending.remove(&key)));
     }
 
     #[inline]

@@ -18,7 +18,7 @@ use super::eviction::Evictor;
 use super::level::{COLD_HEAT, LEVEL_COUNT};
 use super::pages::Pages;
 use super::rewrite::write_file;
-use super::segment::{PendingKey, Segment, UnwrittenGuard};
+use super::segment::{Segment, UnwrittenGuard};
 use super::selection::Selection;
 use super::storage::Storage;
 
@@ -167,9 +167,8 @@ impl WriteBuffer {
 
         let mut memory = pool.force_reserve(selection.estimate_file_bytes());
         let mut changes = selection.into_changes(storage.row_cache.as_deref(), true).await;
-        let mut metadata = segment.list_pending();
-        metadata.retain(|(key, _)| matches!(key, PendingKey::Metadata(_)));
-        changes.new_metadata = metadata.iter().map(|(_, body)| body.clone()).collect();
+        let metadata_keys;
+        (metadata_keys, changes.new_metadata) = segment.list_pending_metadata();
         let pages = Pages::Memory(Arc::default());
         let Ok(file) = write_file(storage, pages, segment.get_identity(), None, changes).await
         else {
@@ -177,7 +176,7 @@ impl WriteBuffer {
         };
         memory.force_grow(file.get_file_bytes().saturating_sub(memory.get_byte_count()));
         guard.install_file(file.into());
-        segment.remove_pending(&metadata);
+        segment.remove_pending(metadata_keys);
         self.queues.lock()[source as usize].push_back(BufferedFile { guard, source, memory });
         self.file_added.notify_one();
         true

@@ -75,6 +75,14 @@ impl Source {
         self.cache_metadata(id, MARKER_OFFSET, &[marker as u8]);
     }
 
+    /// Is [`Self::mark_as_warm`] for a replica, which marks many small segments.
+    pub(super) async fn mark_as_mirrored(&self, id: SegmentId) {
+        if !self.has_all_rows(id) {
+            let marker = [(MARKER_OFFSET, vec![WarmMarker::Standby as u8].into())];
+            self.context.disk_cache.write_standby_metadata(self.namespace, id, &marker).await;
+        }
+    }
+
     pub(super) async fn read_marker(&self, id: SegmentId) -> Option<WarmMarker> {
         match self.context.disk_cache.get_metadata(self.namespace, id, MARKER_OFFSET).await {
             _ if self.has_all_rows(id) => Some(WarmMarker::Owner),

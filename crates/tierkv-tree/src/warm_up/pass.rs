@@ -241,7 +241,7 @@ impl Pass {
             |positions: &RangeInclusive<_>| !rows.get_heats(positions.clone()).is_empty();
         let mut get_heat = |record: RecordRef<'_>| rows.get(record.get_position());
         source.load_rows(segment, &mut is_needed, &mut get_heat).await?;
-        source.mark_as_warm(segment.id, WarmMarker::Standby);
+        source.mark_as_mirrored(segment.id).await;
         source.reported_heats.remove_report(segment.id);
         if tree.runs[run_index].last_batch > source.warm_up.lock().marked_batch {
             tree.mark_older_versions(run_index, &rows).await;

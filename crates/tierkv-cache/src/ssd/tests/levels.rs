@@ -3,7 +3,7 @@ use std::time::Duration;
 use super::*;
 use crate::disk::DiskFaults;
 
-async fn get_heats(cache: &DiskCache, id: SegmentId, rows: &[Record]) -> Vec<u8> {
+pub(super) async fn get_heats(cache: &DiskCache, id: SegmentId, rows: &[Record]) -> Vec<u8> {
     let heat = cache.get_heat(NAMESPACE, id).await;
     rows.iter().map(|row| heat.get(row.get_position())).collect()
 }

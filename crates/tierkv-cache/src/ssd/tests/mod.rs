@@ -7,6 +7,7 @@ mod levels;
 mod lookups;
 mod overload;
 mod slow_disk;
+mod standby;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
