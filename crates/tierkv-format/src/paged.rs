@@ -3,6 +3,8 @@
 //! Its versions share all unchanged pages, so a change costs in proportion to its own size. It is
 //! never stored: a log or a table gets the result of [`PagedValue::append_encoded`].
 
+mod node;
+mod overlay;
 mod tree;
 
 use std::future::ready;
@@ -10,7 +12,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Waker};
 
-pub use self::tree::Entry;
+pub use self::node::Entry;
 pub(crate) use self::tree::{Cursor, PageTree};
 use crate::error::FormatError;
 use crate::hash::pages::FieldExpiries;
@@ -65,10 +67,26 @@ impl PagedValue {
         pause: fn(usize) -> F,
     ) {
         bytes.reserve(self.get_encoded_length());
+        let mut value = self.clone();
+        value.fold_overlays();
         match self.kind {
-            RecordKind::Hash => hash::pages::append_encoded(self, bytes, pause).await,
-            _ => collection::append_encoded(self, bytes, pause).await,
+            RecordKind::Hash => hash::pages::append_encoded(&value, bytes, pause).await,
+            _ => collection::append_encoded(&value, bytes, pause).await,
         }
+    }
+
+    /// Returns a value that no longer depends on [`Self::preview_patch`], and so is read faster.
+    pub fn into_folded(mut self: Arc<Self>) -> Arc<Self> {
+        if self.entries.has_overlay() {
+            Arc::make_mut(&mut self).fold_overlays();
+        }
+        self
+    }
+
+    #[inline]
+    fn fold_overlays(&mut self) {
+        self.entries.fold_overlay();
+        self.member_index.fold_overlay();
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -101,6 +119,12 @@ impl PagedValue {
 
     /// Applies the changes of an [`crate::edit::Edit`]. After an error the value must be dropped.
     pub(crate) fn apply_changes(&mut self, changes: &[u8]) -> Result<(), FormatError> {
+        self.fold_overlays();
+        self.apply_to_trees(changes)
+    }
+
+    #[inline]
+    fn apply_to_trees(&mut self, changes: &[u8]) -> Result<(), FormatError> {
         match self.kind {
             RecordKind::Hash => hash::pages::apply_changes(self, changes),
             _ => collection::apply_to_pages(self, changes),
@@ -110,7 +134,19 @@ impl PagedValue {
     /// # Panics
     /// If `patch` was created from another version.
     pub fn apply_patch(&mut self, patch: &PagedPatch) {
-        let length = self.apply_changes(&patch.changes).map(|()| self.get_encoded_length());
+        self.fold_overlays();
+        self.patch_trees(patch);
+    }
+
+    /// Like [`Self::apply_patch`], but copies no page. It suits a short-lived version with few changes.
+    pub fn preview_patch(&mut self, patch: &PagedPatch) {
+        self.entries.start_overlay();
+        self.member_index.start_overlay();
+        self.patch_trees(patch);
+    }
+
+    fn patch_trees(&mut self, patch: &PagedPatch) {
+        let length = self.apply_to_trees(&patch.changes).map(|()| self.get_encoded_length());
         assert_eq!(length, Ok(patch.new_length), "the patch is for another version");
     }
 }
@@ -130,12 +166,15 @@ impl PartialEq for PagedValue {
 impl Eq for PagedValue {}
 
 /// The difference between one version of a [`PagedValue`] and the next.
+#[derive(Clone)]
 pub struct PagedPatch {
     pub(crate) changes: Vec<u8>,
     /// The number of inserted and removed entries.
     pub(crate) entry_count: usize,
     /// The encoded length of the result.
     pub(crate) new_length: usize,
+    /// The new expiry time of a key that already has one.
+    pub(crate) key_expiry_ms: Option<u64>,
 }
 
 /// What an editor's changes make of a value.

@@ -3,20 +3,22 @@
 //! A record from the row index or a transaction may be *paged*: its bytes hold only the header and
 //! the key, and a [`PagedValue`] holds the value. A record from a segment never is.
 
+mod patch;
+
 use std::borrow::Cow;
 use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
 
+pub use self::patch::RecordPatch;
 use crate::error::FormatError;
 use crate::hash::pages::prune_pages;
 use crate::hash::remove_expired_fields;
 use crate::key::{Key, Position};
 use crate::ledger::LedgerEntry;
-use crate::paged::{PagedPatch, PagedValue, run_without_pause};
+use crate::paged::{PagedValue, run_without_pause};
 use crate::request::RequestRecord;
-use crate::string_editor::patch_string;
 
 pub const MAX_KEY_BYTES: usize = u16::MAX as usize;
 /// The limit of a string, and of an encoded hash or collection.
@@ -424,53 +426,6 @@ impl RecordHeader {
     }
 }
 
-/// A change to a large record that copies only what another version shares.
-pub enum RecordPatch {
-    /// For a paged record.
-    Value(Box<PagedPatch>),
-    /// The new expiry time of a key that already has one.
-    KeyExpiry(u64),
-    /// Changes of a string that keep its length.
-    String(Box<[u8]>),
-}
-
-impl RecordPatch {
-    /// Returns the result of [`RecordRef::get_length`] after the patch.
-    pub fn get_record_length(&self, record: RecordRef<'_>) -> usize {
-        match self {
-            Self::Value(patch) => record.get_value_offset() + patch.new_length,
-            Self::KeyExpiry(_) | Self::String(_) => record.get_length(),
-        }
-    }
-
-    /// Returns the number of members or fields that the patch changes. One KiB of a string counts as one.
-    pub fn get_entry_count(&self) -> usize {
-        match self {
-            Self::Value(patch) => patch.entry_count,
-            Self::KeyExpiry(_) => 0,
-            Self::String(changes) => changes.len() >> 10,
-        }
-    }
-
-    /// Changes the results of [`RecordRef::into_parts`].
-    pub fn apply(&self, bytes: &mut [u8], paged_value: Option<&mut Arc<PagedValue>>) {
-        match self {
-            Self::Value(patch) => {
-                Arc::make_mut(paged_value.expect("the record is paged")).apply_patch(patch);
-            }
-            Self::String(changes) => {
-                let value_offset = RecordRef::from_encoded(bytes).get_value_offset();
-                patch_string(&mut bytes[value_offset..], 0, changes);
-            }
-            Self::KeyExpiry(expiry_ms) => {
-                let record = RecordRef::from_encoded(bytes);
-                assert!(record.get_expiry_ms().is_some(), "{record:?} has no expiry time");
-                bytes[RECORD_HEADER_BYTES..][..8].copy_from_slice(&expiry_ms.to_le_bytes());
-            }
-        }
-    }
-}
-
 /// An owned record. It may share its allocation with the segment that it came from.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Record {
@@ -492,17 +447,6 @@ impl Record {
 
     pub fn new_tombstone(key: Key<'_>) -> Self {
         Self::new(key, RecordKind::Tombstone, Expiry::NEVER, &[])
-    }
-
-    /// Applies `patch`. It copies only the buffer or the pages that it changes, if they are shared.
-    pub fn apply_patch(mut self, patch: &RecordPatch) -> Self {
-        if let RecordPatch::Value(_) = patch {
-            patch.apply(&mut [], self.paged_value.as_mut());
-            return self;
-        }
-        let mut bytes = Vec::from(self.bytes);
-        patch.apply(&mut bytes, None);
-        Self::from_parts(bytes.into(), self.paged_value)
     }
 
     /// Returns the stored form of the record.

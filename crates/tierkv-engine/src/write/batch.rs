@@ -321,10 +321,15 @@ impl Batch {
 
     /// Returns the index of the key's entry.
     #[inline]
-    fn write_version(&mut self, index: &RowIndex, version: Version) -> usize {
+    fn write_version(&mut self, index: &RowIndex, mut version: Version) -> usize {
         let mut row = match version.content {
             Content::Row(row) => row,
             Content::Record(record) => OwnedRow::from_record(record.view()),
+            Content::Previewed(preview) => {
+                let (record, patch) = preview.into_patched();
+                version.content = Content::Patched(record, patch);
+                return self.write_version(index, version);
+            }
             Content::Patched(record, patch)
                 if version.is_patch_of_input
                     && patch.get_entry_count() <= MAX_LOCKED_PATCH_ENTRY_COUNT =>

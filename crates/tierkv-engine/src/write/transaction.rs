@@ -1,11 +1,11 @@
 //! The view and the changes of one write request.
 
+mod content;
 mod savepoint;
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use hashbrown::HashTable;
 use smallvec::SmallVec;
 use tierkv_cache::OwnedRow;
@@ -17,6 +17,7 @@ use tierkv_format::{Expiry, FeatureSet, Key, Position, Record, RecordKind, Recor
 use tierkv_runtime::MemoryPool;
 use tierkv_runtime::instrument::is_bug_planted;
 
+pub(super) use self::content::Content;
 use super::batch::{MAX_COPIED_BYTES, get_memory_bytes};
 use super::blocks::Blocks;
 use super::deletions::Deletions;
@@ -34,14 +35,6 @@ const MAX_UNCHECKED_BYTES: usize = 1 << 20;
 const MAX_WRITTEN_BYTES: usize = 256 << 20;
 const WRITTEN_BYTES_ERROR: &str = "the request needs over 256 MiB of the write queue; split it";
 
-pub(super) enum Content {
-    Record(Record),
-    /// A written record, in the allocation that the row index will hold.
-    Row(OwnedRow),
-    /// The patch waits until the batch can give up its reference to the record's buffer.
-    Patched(Record, RecordPatch),
-}
-
 /// How a version differs from the one that the transaction read.
 pub(super) struct Difference {
     pub base_batch: u64,
@@ -55,45 +48,8 @@ pub(super) struct Version {
     pub difference: Option<Difference>,
     pub content: Content,
     is_written: bool,
-    /// The only write is a patch, so the record may still share its buffer with the row index.
+    /// The only writes are patches that still wait, so the record may still share its buffer with the row index.
     pub is_patch_of_input: bool,
-}
-
-impl Content {
-    /// Returns the record without its patch.
-    #[inline]
-    fn view(&self) -> RecordRef<'_> {
-        match self {
-            Self::Record(record) | Self::Patched(record, _) => record.view(),
-            Self::Row(row) => row.get_record(),
-        }
-    }
-
-    #[inline]
-    fn get_length(&self) -> usize {
-        match self {
-            Self::Patched(record, patch) => patch.get_record_length(record.view()),
-            _ => self.view().get_length(),
-        }
-    }
-
-    fn get_expiry(&self) -> Expiry {
-        match self {
-            Self::Patched(record, RecordPatch::KeyExpiry(expiry_ms)) => {
-                Expiry { key_ms: Some(*expiry_ms), ..record.view().get_expiry() }
-            }
-            _ => self.view().get_expiry(),
-        }
-    }
-
-    /// Leaves an invalid record behind.
-    fn take_record(&mut self) -> Record {
-        match std::mem::replace(self, Self::Record(Record::from_encoded(Bytes::new()))) {
-            Self::Record(record) => record,
-            Self::Row(row) => row.into_record(),
-            Self::Patched(record, patch) => record.apply_patch(&patch),
-        }
-    }
 }
 
 impl Version {
@@ -427,7 +383,7 @@ impl<'a> Transaction<'a> {
     /// Returns the live record of a key that is in the request's `read_keys`, or that it has written.
     pub fn get(&self, key: Key<'_>) -> Option<RecordRef<'_>> {
         let content = &self.versions[self.find_version(key)?].content;
-        if let Content::Patched(..) = content {
+        if content.get_last_patch().is_some() {
             self.misuse.set(Some("a command read a patched key without `share_record`"));
         }
         self.time.record_used_expiry(content.view().get_expiry().get_earliest_ms());
@@ -449,18 +405,17 @@ impl<'a> Transaction<'a> {
         get_used_expiry_ms: impl FnOnce(RecordRef<'_>) -> Option<u64>,
     ) -> Option<Record> {
         let index = self.find_version(key)?;
-        let content = &mut self.versions[index].content;
+        let Version { content, is_patch_of_input, .. } = &mut self.versions[index];
         if content.view().get_kind() == RecordKind::Tombstone {
             return None;
         }
-        let record = content.take_record();
-        *content = Content::Record(record.clone());
+        let record = content.share_record(*is_patch_of_input);
         self.time.record_used_expiry(get_used_expiry_ms(record.view()));
         Some(record)
     }
 
-    /// Changes the record that [`Self::share_record`] returned. If this is the transaction's only
-    /// write to a key of the open batch, the record is not copied.
+    /// Changes the record that [`Self::share_record`] returned. If the transaction's only writes
+    /// to a key of the open batch are such small changes, the record is not copied.
     pub fn patch_record(&mut self, key: Key<'_>, patch: RecordPatch) {
         let Some(index) = self.find_version(key).filter(|_| self.has_memory_for_write()) else {
             return;
@@ -468,8 +423,8 @@ impl<'a> Transaction<'a> {
         self.write_count += 1;
         let version = &mut self.versions[index];
         self.memory_bytes -= version.get_memory_bytes();
-        version.content = Content::Patched(version.content.take_record(), patch);
-        version.is_patch_of_input = !std::mem::replace(&mut version.is_written, true);
+        let is_joined = version.content.add_patch(patch);
+        version.is_patch_of_input = !std::mem::replace(&mut version.is_written, true) || is_joined;
         version.difference = version.continue_difference();
         self.memory_bytes += version.get_memory_bytes();
     }
@@ -502,7 +457,7 @@ impl<'a> Transaction<'a> {
 
     pub fn put_paged(&mut self, key: Key<'_>, expiry: Expiry, value: Arc<PagedValue>) {
         if self.admit_write(key, value.get_encoded_length(), true) {
-            self.put_row(key, expiry, OwnedRow::new_paged(key, expiry, value));
+            self.put_row(key, expiry, OwnedRow::new_paged(key, expiry, value.into_folded()));
         }
     }
 

@@ -89,7 +89,12 @@ impl<'a> CollectionEditor<'a> {
             }
             Source::Paged(_) if result.needs_pages(true) => {
                 let entry_count = grown.member_count - source.layout.member_count + removed_count;
-                let patch = PagedPatch { changes: changes.clone(), entry_count, new_length };
+                let patch = PagedPatch {
+                    changes: changes.clone(),
+                    entry_count,
+                    new_length,
+                    key_expiry_ms: None,
+                };
                 return Ok(ValueUpdate::Patch(patch.into()));
             }
             _ => {

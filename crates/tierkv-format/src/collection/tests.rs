@@ -6,7 +6,7 @@ use proptest::sample::Index;
 use super::*;
 use crate::edit::{Edit, Editor, replay_edit, resolve_edit};
 use crate::paged::ValueUpdate;
-use crate::record::MAX_VALUE_BYTES;
+use crate::record::{MAX_VALUE_BYTES, RecordPatch};
 use crate::{Expiry, Key, Record};
 
 const KEY: Key<'static> = Key { position: 2, bytes: b"key" };
@@ -257,4 +257,35 @@ fn members_with_one_hash_and_one_score_stay_distinct() {
         [first, second].map(|member| view.find_score(member.as_bytes())),
         [Ok(None), Ok(Some(5.0))]
     );
+}
+
+proptest! {
+    #[test]
+    fn previewed_patches_give_the_same_collection(
+        kind in generate_kind(),
+        operations in prop::collection::vec(generate_operation(), 1..12),
+    ) {
+        let (mut model, empty) = (Model::new(), CollectionView::new_empty(kind, SEED));
+        let mut editor = CollectionEditor::new(empty);
+        let fill = Operation::Insert { count: 400, position: None, padding_bytes: 0, score_count: 50 };
+        apply_operation((kind, 100), fill, &mut editor, &mut model);
+        let base = apply_update(kind, None, editor.create_update().unwrap()).unwrap();
+        let base = base.view().copy_value(KEY, Expiry { key_ms: Some(1), ..Expiry::NEVER });
+        let (mut preview, mut joined) = (base.clone(), RecordPatch::KeyExpiry(1));
+        for (step, operation) in operations.into_iter().enumerate() {
+            let mut editor = CollectionEditor::new(CollectionView::from_record(preview.view()).unwrap());
+            apply_operation((kind, step), operation, &mut editor, &mut model);
+            let patch = match editor.has_changes().then(|| editor.create_update().unwrap()) {
+                Some(ValueUpdate::Patch(patch)) if patch.entry_count < 100 => RecordPatch::Value(patch),
+                Some(_) => break,
+                None => continue,
+            };
+            for patch in [patch, RecordPatch::KeyExpiry(step as u64)].into_iter().take(1 + step % 2) {
+                joined.append_patch(&patch);
+                preview = preview.preview_patch(&patch);
+            }
+            check_reads(&preview, &model);
+            prop_assert!(preview.clone().into_encoded() == base.clone().apply_patch(&joined).into_encoded());
+        }
+    }
 }

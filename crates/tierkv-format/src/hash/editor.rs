@@ -180,7 +180,12 @@ impl<'a> HashEditor<'a> {
         }
         let layout = Layout::choose(field_count, entries_bytes, false);
         let new_length = HEADER_BYTES + layout.get_columns_bytes() + entries_bytes;
-        let patch = PagedPatch { changes, entry_count: self.changes.len(), new_length };
+        let patch = PagedPatch {
+            changes,
+            entry_count: self.changes.len(),
+            new_length,
+            key_expiry_ms: None,
+        };
         Ok(layout.is_indexed.then_some(patch))
     }
 

@@ -10,7 +10,7 @@ use crate::stage::expect_success;
 
 const REQUIRED_PROBES: &str = "
     engine.edit_logged engine.paged_edit_replayed engine.paged_row_flushed engine.paged_row_logged
-    engine.row_patched_in_place engine.write_blocked reply.applied_without_reply
+    engine.patch_previewed engine.row_patched_in_place engine.write_blocked reply.applied_without_reply
     simulation.collections_checked";
 
 fn run_seed(seed: u64, bug: Option<&'static str>) -> Report {
@@ -78,4 +78,9 @@ fn wrong_replay_is_detected() {
 #[test]
 fn change_of_committed_pages_is_detected() {
     check_detection("patch_changes_committed_pages", History);
+}
+
+#[test]
+fn lost_patch_of_a_transaction_is_detected() {
+    check_detection("preview_loses_patch", History);
 }

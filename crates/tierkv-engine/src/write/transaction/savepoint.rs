@@ -24,8 +24,7 @@ impl Savepoint {
 impl Version {
     /// The copy shares the record's buffer.
     fn create_copy(&mut self) -> Self {
-        let record = self.content.take_record();
-        self.content = Content::Record(record.clone());
+        let record = self.content.share_patched_record();
         let difference = (self.difference.as_ref())
             .map(|difference| Difference { changes: difference.changes.clone(), ..*difference });
         Self { content: Content::Record(record), difference, ..*self }
