@@ -8,13 +8,15 @@ use tierkv_format::edit::Editor;
 use tierkv_format::paged::PagedValue;
 use tierkv_format::record::RecordPatch;
 use tierkv_format::restore_entry::RestoreEntry;
-use tierkv_format::{Expiry, Feature, Key, KeyHasher, Record, RecordKind};
+use tierkv_format::{Expiry, Feature, Key, KeyHasher, OwnedKey, Record, RecordKind};
 
 pub(crate) struct TransactionKeyspace<'a, 't> {
     pub transaction: &'a mut Transaction<'t>,
     pub hasher: KeyHasher,
     /// A key whose position is already computed.
     known_key: Option<Key<'a>>,
+    /// The same for a script, whose commands pass copies of its first key.
+    pub(super) script_key: Option<OwnedKey>,
     /// The length of the longest value that was read or written since this was last reset.
     /// A patched string or hash does not count, and the collections that are read add up.
     pub(super) max_row_bytes: usize,
@@ -29,7 +31,14 @@ impl<'a, 't> TransactionKeyspace<'a, 't> {
         hasher: KeyHasher,
         known_key: Option<Key<'a>>,
     ) -> Self {
-        Self { transaction, hasher, known_key, max_row_bytes: 0, has_read_collection: false }
+        Self {
+            transaction,
+            hasher,
+            known_key,
+            script_key: None,
+            max_row_bytes: 0,
+            has_read_collection: false,
+        }
     }
 
     #[inline]
@@ -40,10 +49,13 @@ impl<'a, 't> TransactionKeyspace<'a, 't> {
     }
 
     #[inline]
-    fn hash_key<'k>(&self, bytes: &'k [u8]) -> Key<'k> {
+    pub(super) fn hash_key<'k>(&self, bytes: &'k [u8]) -> Key<'k> {
         match self.known_key {
             Some(key) if std::ptr::eq(key.bytes, bytes) => Key { position: key.position, bytes },
-            _ => self.hasher.hash_key(bytes),
+            _ => match self.script_key.as_ref().map(OwnedKey::view) {
+                Some(key) if key.bytes == bytes => Key { position: key.position, bytes },
+                _ => self.hasher.hash_key(bytes),
+            },
         }
     }
 }

@@ -1,7 +1,6 @@
 //! Runs Lua scripts on a transaction, and decides which commands and keys they may use (U1, U2).
 
 use tierkv_commands::{Arguments, Command, CommandId, CommandKind, ReplyWriter};
-use tierkv_format::get_slot;
 use tierkv_lua::{Budget, Host, MAX_STEP_COUNT, Outcome, run_script};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 
@@ -92,6 +91,8 @@ impl<'a> ScriptRunner<'a> {
         keyspace: &mut TransactionKeyspace<'_, '_>,
         writer: &mut ReplyWriter<'_>,
     ) -> Outcome {
+        let first_key = step.command.get_keys(step.arguments.view()).next();
+        keyspace.script_key = first_key.map(|key| keyspace.hash_key(key).to_owned_key());
         let savepoint = keyspace.transaction.create_savepoint();
         self.budget.add_steps(savepoint.get_key_count() as u64 * SAVEPOINT_STEPS_PER_KEY);
         let outcome = self.run_call(step.command, step.arguments.view(), Some(keyspace), writer);
@@ -157,7 +158,11 @@ impl Host for ScriptHost<'_, '_, '_> {
         self.check_rights(command, arguments).map_err(Denial::get_message)?;
         command.get_keys(arguments).try_for_each(|key| match &self.keyspace {
             None => Err("ERR a script that uses keys must declare one, which selects its slot"),
-            Some(keyspace) if get_slot(key) == keyspace.transaction.get_slot() => Ok(()),
+            Some(keyspace)
+                if keyspace.hash_key(key).get_slot() == keyspace.transaction.get_slot() =>
+            {
+                Ok(())
+            }
             Some(_) => Err("ERR Script attempted to access keys that do not hash to the same slot"),
         })
     }
@@ -186,7 +191,7 @@ impl Host for ScriptHost<'_, '_, '_> {
         let keyspace = self.keyspace.as_mut()?;
         if command.needs_old_value(arguments) {
             for key in command.get_keys(arguments) {
-                if !keyspace.transaction.require_input(keyspace.hasher.hash_key(key)) {
+                if !keyspace.transaction.require_input(keyspace.hash_key(key)) {
                     record_probe("server.script_reads_undeclared_key");
                     *self.undeclared_bytes += key.len() + LOAD_OVERHEAD_BYTES;
                     (*self.undeclared_bytes <= MAX_UNDECLARED_BYTES).then_some(())?;
