@@ -1,0 +1,31 @@
+# Merged logs
+
+## Problem
+
+A collection is [one record](collections.md#stored-layout), and the base of an [edit](logged-edits.md) must be in a log that is flushed with it. So a changing window of 100,000 members was logged whole, flushed whole and compacted
+once in each flush interval of about 13 s, whatever its update rate. Sixty such windows at 1,000 updates/s cost 18 KB of log and 26 KB of tables for each update, whose edit has 28 bytes.
+
+The interval exists to bound the number of logs that a takeover reads, and to free the stream's logs. Neither needs a run.
+
+## Options
+
+| Option | Gain | Cost |
+|---|---|---|
+| A record for each member or page | The only one whose change of a cold value is cheap too | Expiry, `DEL`, `ERASE`, damage, export, restores and the caches all work on single records. A cold `ZCOUNT` takes dependent reads |
+| Edits whose base is in a run | The log's half | Takeovers, replicas and repairs read runs to replay a log. No merge may expire a base whose TTL an edit has extended |
+| Edits in runs too | All whole copies | The same, and lookups, damage, ingests and restores handle chains of records |
+| Flush the small rows, and keep only the large ones in logs | Most whole copies | The runs no longer hold exactly the batches through one number, on which snapshots, ingests and replicas rely |
+| **Merge the logs instead of flushing them** | Most whole copies | Small rows of that namespace are written once more. A takeover without a replica replays more |
+
+Only the last was built. The first has [measured models](collections.md#stored-layout), and the others were rejected by argument.
+A merged log changes no record and no run: its batches merely stay unflushed for longer, so a flush that a snapshot, an erasure or a replica requests works as before.
+
+The flush follows once the other log bytes, with those of edits counted four times, reach the size of the changed large values. So the three whole copies of a period (log, first merged log, run) cost a bounded multiple of
+the namespace's changes. It also follows at 64 merged logs, at 64 KiB of their digests, when unflushed rows take a third of their memory, and after a minute or two without writes.
+
+## What the design had to handle
+
+- The digest of a log can move into a later log. A merged log has the number of its last batch, and must not get that batch's digest, which would hide its other keys from the damage.
+- The restoration of a lost log finds a base by its batch. Without the range in the merged log's metadata, it applied a later edit to an older version, and a sliding window has a constant length, so no check would have failed.
+- A replica that has applied only part of a merged log cannot be promoted.
+- Wrong guess: only paged or edited versions need to count as large. A wide hash is logged whole before it is paged, so that copy counted as a change, and no hash was ever merged. The tests found it.
