@@ -49,6 +49,17 @@ Undoing a move at its source was rejected: after `RENAME a b` and `ERASE b`, the
 Writes without a change could always store their record, but each repeated `SADD` would then wait for a commit. They do so only while an import or a restore is open, and are otherwise remembered in RAM (I7).
 The first fix listed commands in the evaluator, which single commands bypass, and missed the time before the barrier and the import without `--bulk`. The rule is now where a command skips its store.
 
+## Times
+
+One run of a test build, with the tool, three nodes and the stand-in (`s3` latency) on three shared cores, and 480 namespaces:
+
+| Command | Seconds |
+|---|---|
+| `snapshot create`, 100,000 rows | 1.1 |
+| `restore --apply` of 1,000 and of 100,000 rows | 6.0, 7.8 |
+| `export --snapshot` to a bucket | 5.0 with up to 128 namespaces at a time; an earlier drill took 33 with eight |
+| `drop` of 200,000 rows | 1.8 |
+
 ## Wrong guesses
 
 - The prototype's restore used the head's last batch, so the ledger exempted every later delete, and all 1,500 deleted rows returned. The owner now takes the batch from its own barrier (K6).
