@@ -119,6 +119,10 @@ pub enum EngineError {
     NotInitialized,
     #[error("the store holds a backup of {url}; `tierkv promote` makes it a cluster")]
     NotPromoted { url: String },
+    #[error(
+        "this cluster has moved to {url}; if `tierkv promote --cutover` was interrupted, repeat it"
+    )]
+    Retired { url: String },
     #[error("ledger_key_file {0}")]
     LedgerKey(&'static str),
     #[error("the cluster already exists with {actual} namespaces, not {requested}")]

@@ -49,6 +49,15 @@ pub struct BackupFence {
     pub backup_id: u64,
     #[prost(bool, tag = "2")]
     pub is_closed: bool,
+    /// A cutover closed it, after a pass that copied the source's last state (Z8).
+    #[prost(bool, tag = "3")]
+    pub is_lossless: bool,
+}
+
+impl BackupFence {
+    pub fn for_open_backup(backup_id: u64) -> Self {
+        Self { backup_id, ..Self::default() }
+    }
 }
 
 /// The result of the last complete pass of `tierkv backup`.

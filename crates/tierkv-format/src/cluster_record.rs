@@ -39,6 +39,8 @@ pub struct ClusterRecord {
     pub source: Option<BackupLocation>,
     /// The sources from before a promotion. Erasure waits until they are forgotten (Z7).
     pub former_stores: Vec<BackupLocation>,
+    /// A cutover to `backup` has begun, so no node may start (Z8).
+    pub is_retired: bool,
 }
 
 /// The settings of one revision of the cluster record.
@@ -145,6 +147,8 @@ struct StoredClusterRecord {
     source: Option<BackupLocation>,
     #[prost(message, repeated, tag = "52")]
     former_stores: Vec<BackupLocation>,
+    #[prost(bool, tag = "53")]
+    is_retired: bool,
 }
 
 impl ClusterRecord {
@@ -198,6 +202,7 @@ impl ClusterRecord {
             backup: self.backup.clone(),
             source: self.source.clone(),
             former_stores: self.former_stores.clone(),
+            is_retired: self.is_retired,
             settings: Some(self.settings.clone())
                 .filter(|settings| *settings != StoredSettings::default()),
         };
@@ -220,6 +225,7 @@ impl ClusterRecord {
                 backup: stored.backup,
                 source: stored.source,
                 former_stores: stored.former_stores,
+                is_retired: stored.is_retired,
                 peer_secret: (stored.peer_secret.map(TryInto::try_into).transpose())
                     .map_err(|_| FormatError::Malformed(CLUSTER_RECORD.name))?,
                 features,

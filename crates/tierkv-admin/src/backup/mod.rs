@@ -1,11 +1,13 @@
-//! A copy of a cluster in a second bucket. See `docs/design/protocol.md`, rules Z1 to Z7.
+//! A copy of a cluster in a second bucket. See `docs/design/protocol.md`, rules Z1 to Z8.
 //!
 //! A *pass* copies every namespace, and then deletes the journal objects that it listed at its start.
 
+mod cutover;
 mod namespace;
 mod objects;
 mod promotion;
 mod registration;
+mod repair;
 mod scripts;
 
 use std::collections::BTreeSet;
@@ -19,7 +21,8 @@ use futures::{StreamExt, stream};
 use namespace::{NamespaceState, NotAnnounced};
 use objects::{delete_objects, list_journal, read_object, replace_object, retry_step};
 pub use promotion::PromotionSummary;
-use tierkv_engine::{ClusterSettings, LogReader, read_cluster_record, update_cluster_record};
+pub use repair::BackupRepairSummary;
+use tierkv_engine::{ClusterSettings, LogReader, update_cluster_record};
 use tierkv_format::backup::{
     BackupFence, BackupProgress, FENCE_KEY, NamespaceProgress, PROGRESS_KEY,
 };
@@ -121,7 +124,7 @@ impl Backup {
         let start_ms = self.source.store.read_validated_time_ms().await?;
         let journal_keys = list_journal(store).await?;
         let script_keys = scripts::list_scripts(store).await?;
-        let record = read_cluster_record(&self.source.store).await?;
+        let record = recover_record(&self.source.store).await?;
         if record.backup.as_ref().is_none_or(|backup| backup.id != self.id) {
             bail!(BackupEnded("the cluster has forgotten this backup".into()));
         }
@@ -143,7 +146,7 @@ impl Backup {
 
     async fn check_fence(&self) -> Result<()> {
         match read_object::<BackupFence>(&self.copy.store, FENCE_KEY).await? {
-            Some(fence) if fence == BackupFence { backup_id: self.id, is_closed: false } => Ok(()),
+            Some(fence) if fence == BackupFence::for_open_backup(self.id) => Ok(()),
             Some(_) => bail!(BackupEnded::for_promotion()),
             None => {
                 recover_record(&self.copy.store).await.context("the backup may be destroyed")?;

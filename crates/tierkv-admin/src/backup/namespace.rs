@@ -15,10 +15,10 @@ use tierkv_format::{
 };
 use tierkv_runtime::TaskClass;
 use tierkv_runtime::instrument::is_bug_planted;
-use tierkv_store::{Download, ListedName, Object, Priority};
+use tierkv_store::{ListedName, Priority};
 use tierkv_tree::Tree;
 
-use super::objects::{delete_objects, store_object};
+use super::objects::{copy_table, delete_objects};
 use super::{Backup, BackupEnded, MAX_COPIED_BYTES};
 use crate::manifests::ManifestPair;
 
@@ -222,7 +222,8 @@ impl Backup {
         state.unproven.extend(missing.iter().map(|object| (SegmentKind::Table, object.id)));
         let start_copy = |object: ObjectInfo| {
             let backup = self.clone();
-            let task = async move { (object.id, backup.copy_table(namespace, object).await) };
+            let task =
+                async move { (object.id, backup.copy_within_limit(namespace, object).await) };
             self.copy.env.spawn(TaskClass::Background, task)
         };
         let mut copies =
@@ -238,19 +239,10 @@ impl Backup {
         Ok(())
     }
 
-    async fn copy_table(&self, namespace: NamespaceId, object: ObjectInfo) -> Result<()> {
+    async fn copy_within_limit(&self, namespace: NamespaceId, object: ObjectInfo) -> Result<()> {
         let _permit =
             self.copy_permits.acquire_many(object.length.min(MAX_COPIED_BYTES) as u32).await?;
-        let key = object.id.get_object_key(namespace, SegmentKind::Table);
-        let store = self.source.store.with_object_length(object.length);
-        let verify = |download: &Object| object.is_intact(&download.bytes);
-        match store.get_verified_object(&key, Priority::Compaction, verify).await? {
-            Download::Intact(download) => {
-                store_object(&self.copy.store, &key, download.bytes).await?
-            }
-            Download::Invalid(_) => bail!("{key} is corrupt in the cluster's bucket"),
-            Download::NotFound => bail!("{key} is missing from the cluster's bucket"),
-        }
+        copy_table(&self.source.store, &self.copy.store, namespace, object).await?;
         self.copied_bytes.fetch_add(object.length, Relaxed);
         Ok(())
     }

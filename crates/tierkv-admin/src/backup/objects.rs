@@ -9,10 +9,11 @@ use tierkv_format::backup::{BackupObject, JOURNAL_PREFIX, get_journal_key};
 use tierkv_format::envelope::Envelope;
 use tierkv_format::segment::LogMetadata;
 use tierkv_format::{
-    LogEntry, Manifest, NamespaceId, Record, SegmentBuilder, SegmentId, SegmentKind, SegmentOptions,
+    LogEntry, Manifest, NamespaceId, ObjectInfo, Record, SegmentBuilder, SegmentId, SegmentKind,
+    SegmentOptions,
 };
 use tierkv_runtime::yield_if_due;
-use tierkv_store::{Condition, Download, ListedName, Priority, Store, StoreError};
+use tierkv_store::{Condition, Download, ListedName, Object, Priority, Store, StoreError};
 
 use super::BackupEnded;
 use crate::Admin;
@@ -47,6 +48,23 @@ pub(super) async fn store_object(store: &Store, key: &str, bytes: Bytes) -> Resu
         }
     }
     bail!("{MAX_ATTEMPT_COUNT} uploads of {key} were damaged")
+}
+
+/// Checks the download against `object`, and proves the upload.
+pub(super) async fn copy_table(
+    from: &Store,
+    to: &Store,
+    namespace: NamespaceId,
+    object: ObjectInfo,
+) -> Result<()> {
+    let key = object.id.get_object_key(namespace, SegmentKind::Table);
+    let verify = |download: &Object| object.is_intact(&download.bytes);
+    let from = from.with_object_length(object.length);
+    match from.get_verified_object(&key, Priority::Compaction, verify).await? {
+        Download::Intact(download) => store_object(to, &key, download.bytes).await,
+        Download::Invalid(_) => bail!("{}{key} is corrupt", from.get_location()),
+        Download::NotFound => bail!("{}{key} is missing", from.get_location()),
+    }
 }
 
 /// Returns `None` if the object is absent, or is a damaged upload.

@@ -126,8 +126,8 @@ impl Admin {
         };
         run_phase(count, CONCURRENT_REQUEST_COUNT, |done| report_progress("Checking", done), check)
             .await?;
-        let fence = BackupFence { backup_id: source.id, is_closed: true };
-        retry_step(|| replace_object(&self.store, FENCE_KEY, &fence, |stored| *stored == fence))
+        let fence = BackupFence { backup_id: source.id, is_closed: true, is_lossless: false };
+        retry_step(|| replace_object(&self.store, FENCE_KEY, &fence, |stored| stored.is_closed))
             .await?;
         retry_step(|| self.apply_journal(source.id, &report_progress)).await?;
 

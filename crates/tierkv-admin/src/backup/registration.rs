@@ -24,7 +24,7 @@ async fn has_namespaces(store: &Store) -> Result<bool, StoreError> {
 
 /// Returns the record that the backup of `record` has. `source` is the location of `record`.
 pub(super) fn create_copy_record(record: &ClusterRecord, source: BackupLocation) -> ClusterRecord {
-    ClusterRecord { backup: None, source: Some(source), ..record.clone() }
+    ClusterRecord { backup: None, source: Some(source), is_retired: false, ..record.clone() }
 }
 
 impl Admin {
@@ -111,7 +111,7 @@ impl Admin {
                 expected_id.is_none() && !has_namespaces(store).await?,
                 BackupEnded(format!("{url} holds a backup that was forgotten; destroy it first"))
             );
-            let fence = BackupFence { backup_id: id, is_closed: false };
+            let fence = BackupFence::for_open_backup(id);
             replace_object(store, FENCE_KEY, &fence, |stored| stored.backup_id == id).await?;
         }
         Ok(copy)
@@ -136,6 +136,12 @@ impl Admin {
             "{} still holds data, which later deletes would not reach; delete all its objects first",
             location.url
         );
+        // The backup may have been promoted, and have later deletes.
+        if self.cluster_record.is_retired {
+            result
+                .clone()
+                .context("a cutover has begun, so the backup must be shown to be empty")?;
+        }
         // A node that was killed before it saw the closed fence has left its last upload (Z5).
         if self.cluster_record.backup.as_ref().is_none_or(|backup| backup.id != location.id) {
             retry_step(|| delete_journal(&self.store)).await?;
@@ -144,6 +150,7 @@ impl Admin {
         }
         let forget = |record: &mut ClusterRecord| {
             record.backup.take_if(|backup| backup.id == location.id);
+            record.is_retired &= record.backup.is_some();
             record.former_stores.retain(|former| former.id != location.id);
         };
         retry_step(|| async { Ok(update_cluster_record(&self.env, &self.store, forget).await?) })

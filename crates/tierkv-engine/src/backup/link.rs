@@ -184,7 +184,7 @@ impl BackupLink {
     }
 
     async fn check_fence(&self, store: &Store) -> Result<(), LinkError> {
-        let expected = BackupFence { backup_id: self.location.id, is_closed: false };
+        let expected = BackupFence::for_open_backup(self.location.id);
         (read_object(store, FENCE_KEY).await? == Some(expected))
             .then_some(())
             .ok_or(LinkError::Closed)

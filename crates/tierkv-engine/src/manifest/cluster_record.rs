@@ -33,11 +33,12 @@ pub async fn read_cluster_record(store: &Store) -> Result<ClusterRecord, EngineE
         (record, _) => record,
     };
     let record = record.ok_or(EngineError::NotInitialized)?;
-    // Its manifests lack the deletes of its journal.
-    record
-        .source
-        .clone()
-        .map_or(Ok(record), |source| Err(EngineError::NotPromoted { url: source.url }))
+    // The manifests of either lack deletes.
+    match (&record.source, record.backup.as_ref().filter(|_| record.is_retired)) {
+        (Some(source), _) => Err(EngineError::NotPromoted { url: source.url.clone() }),
+        (None, Some(backup)) => Err(EngineError::Retired { url: backup.url.clone() }),
+        (None, None) => Ok(record),
+    }
 }
 
 /// Like [`read_cluster_record`], but a 404 for a record that a listing shows is a transient error.

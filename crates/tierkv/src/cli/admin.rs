@@ -50,6 +50,9 @@ pub struct RepairArgs {
     /// Repair only these namespaces, separated by commas
     #[arg(long, value_name = "NUMBER", value_delimiter = ',')]
     namespace: Vec<NamespaceId>,
+    /// Only copy damaged table objects back from the backup. The nodes may keep running
+    #[arg(long, conflicts_with_all = ["drop_damaged", "accept_rollback", "accept_lost_writes", "reset_clock", "end_erase_blocks"])]
+    from_backup: bool,
     /// Drop the keys that damage affects: they read as absent instead of CORRUPT
     #[arg(long)]
     drop_damaged: bool,
@@ -69,7 +72,7 @@ pub struct RepairArgs {
     /// The ledger key, if the cluster keeps it outside the bucket
     #[arg(long, value_name = "FILE")]
     ledger_key_file: Option<PathBuf>,
-    /// Carry out the plan. All nodes must be stopped
+    /// Carry out the plan. All nodes must be stopped, except for --from-backup
     #[arg(long)]
     apply: bool,
 }
@@ -101,14 +104,20 @@ pub async fn run_inspect(args: InspectArgs) -> Result<()> {
     print_line(if args.json { format!("{description:#}") } else { format_outline(&description) })
 }
 
+pub async fn ensure_offline(admin: &Admin) -> Result<()> {
+    let Admin { env, store, cluster_record, .. } = admin;
+    Ok(ensure_no_node_runs(env, store, cluster_record, &open_probe_network()?).await?)
+}
+
 pub async fn run_repair(args: RepairArgs) -> Result<()> {
+    if args.from_backup {
+        return super::backup::repair_from_backup(&args.location, &args.namespace, args.apply)
+            .await;
+    }
     let ledger_key = args.ledger_key_file.as_deref().map(read_ledger_key).transpose()?;
     let admin = Admin { ledger_key, ..open_admin(&args.location).await? };
-    let check_offline = async || {
-        let Admin { env, store, cluster_record, .. } = &admin;
-        let result = ensure_no_node_runs(env, store, cluster_record, &open_probe_network()?).await;
-        result.context("--apply needs all nodes stopped")
-    };
+    let check_offline =
+        async || ensure_offline(&admin).await.context("--apply needs all nodes stopped");
     if args.apply {
         check_offline().await?;
     }

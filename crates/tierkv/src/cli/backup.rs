@@ -15,6 +15,7 @@ use tierkv_s3::{S3Backend, check_store};
 use tierkv_store::{Backend, Store, StoreConfig};
 use tokio::time::{Duration, Instant, sleep, sleep_until};
 
+use super::admin::ensure_offline;
 use super::options::StoreOptions;
 use super::print_line;
 use super::snapshots::format_time;
@@ -50,6 +51,9 @@ pub struct PromoteArgs {
     /// Accept that the writes since the backup's last pass are lost. Acknowledged deletes are kept
     #[arg(long)]
     accept_lost_writes: bool,
+    /// Move the cluster here without loss. Its nodes must be stopped, and can never start on the old bucket again
+    #[arg(long, conflicts_with = "accept_lost_writes")]
+    cutover: bool,
 }
 
 /// Returns the form in which the cluster record holds it.
@@ -186,12 +190,37 @@ async fn follow_source(backup: &Arc<Backup>, progress: Progress) -> Result<()> {
     }
 }
 
+/// Is `tierkv repair --from-backup`.
+pub async fn repair_from_backup(
+    location: &StoreOptions,
+    namespaces: &[u16],
+    is_applied: bool,
+) -> Result<()> {
+    let admin = open_admin(location).await?;
+    let backup = admin.cluster_record.backup.as_ref().context("the cluster has no backup")?;
+    let copy = open_admin(&location.locate_copy(backup)).await.context("the backup")?;
+    let summary = admin.repair_from_backup(&copy, namespaces, is_applied).await?;
+    summary.other_findings.iter().try_for_each(print_line)?;
+    print_line(match (summary.object_count, is_applied) {
+        (0, _) => "The backup has no object that the cluster needs.".into(),
+        (count, true) => {
+            format!("Copied {count} objects from the backup. Their owners withdraw the damage.")
+        }
+        (count, false) => format!(
+            "The backup has {count} damaged objects intact. Repeat this command with --apply."
+        ),
+    })?;
+    let count = summary.other_findings.len();
+    ensure!(count == 0, "the backup cannot replace {count} damaged objects; see `tierkv repair`");
+    Ok(())
+}
+
 pub async fn run_promote(args: PromoteArgs) -> Result<()> {
     let admin = open_admin(&args.location).await?;
     let (record, url) = (&admin.cluster_record, &args.location.store);
     ensure!(
-        record.source.is_none() || args.accept_lost_writes,
-        "promotion loses the writes since the backup's last pass, except deletes; pass --accept-lost-writes"
+        record.source.is_none() || args.accept_lost_writes || args.cutover,
+        "promotion loses the writes since the backup's last pass, except deletes; pass --accept-lost-writes, or --cutover if the old bucket is intact"
     );
     let progress = Mutex::new(None::<(&str, Progress)>);
     let report = |phase, count| {
@@ -200,10 +229,18 @@ pub async fn run_promote(args: PromoteArgs) -> Result<()> {
         let create = || (phase, Progress::new(phase, record.namespace_count.into()));
         progress.get_or_insert_with(create).1.set_position(count as u64);
     };
+    if let Some(source) = record.source.as_ref().filter(|_| args.cutover) {
+        let source =
+            open_admin(&args.location.locate_copy(source)).await.context("the old bucket")?;
+        let check_stopped =
+            || async { ensure_offline(&source).await.context("--cutover needs all nodes stopped") };
+        source.retire_into(&admin, check_stopped, |count| report("Copying", count)).await?;
+    }
     let summary = admin.promote_backup(report).await?;
     drop(progress);
     print_line(match (&record.source, summary.copied_before_ms) {
         (None, _) => format!("{url} is already a cluster."),
+        _ if args.cutover => format!("{url} is now a cluster, with every acknowledged write."),
         (Some(_), None) => format!("{url} is now a cluster, with every acknowledged delete."),
         (Some(_), Some(time_ms)) => format!(
             "{url} is now a cluster, with every acknowledged delete and every write from before {}.",
@@ -212,7 +249,7 @@ pub async fn run_promote(args: PromoteArgs) -> Result<()> {
     })?;
     summary.former_stores.iter().try_for_each(|former| {
         print_line(format!(
-            "Stop the nodes of {0}. Erasure receipts stay pending until you destroy it and run \
+            "No node may run on {0}. Erasure receipts stay pending until you destroy it and run \
              `tierkv backup --store {url} --forget {0}`.",
             former.url
         ))

@@ -189,6 +189,43 @@ fn deletes_are_indeterminate_while_the_backup_is_down_or_destroyed() {
 }
 
 #[test]
+fn repair_copies_damaged_objects_back_and_a_cutover_loses_nothing() {
+    let (mut cluster, target) = (Cluster::start(1, 3, "--disk-cache 0"), start_backup_store());
+    write_rows(&mut cluster.create_client(), "first");
+    let expected_rows = read_rows(&mut cluster.create_client());
+    // This flushes the rows.
+    run_to_success(&mut cluster.store.create_command(&["snapshot", "create"]));
+    cluster.stop_node(0);
+    run_to_success(&mut create_backup_command(&cluster, &target));
+    for (index, key) in target.list_keys("/table/").iter().enumerate() {
+        match index % 2 {
+            0 => cluster.store.delete_object(key),
+            _ => cluster.store.write_object(key, "damaged".into()),
+        }
+    }
+    cluster.start_all_nodes();
+    let mut client = cluster.create_client();
+    assert_eq!(client.run_command(&["GET", "{0}s"]).get_error_code(), Some("CORRUPT"));
+    let plan = run_to_success(&mut cluster.store.create_command(&["repair", "--from-backup"]));
+    assert!(plan.contains("Repeat this command with --apply"), "{plan}");
+    run_to_success(&mut cluster.store.create_command(&["repair", "--from-backup", "--apply"]));
+    client.retried_codes.push("CORRUPT");
+    assert!(read_rows(&mut client) == expected_rows);
+
+    write_rows(&mut client, "second");
+    let expected_rows = read_rows(&mut client);
+    let mut cutover = target.create_command(&["promote", "--cutover"]);
+    assert!(run_to_error(&mut cutover).contains("needs all nodes stopped"));
+    assert_eq!(run_checked(&mut client, "DEL absent"), Reply::Integer(0));
+    cluster.stop_node(0);
+    assert!(run_to_success(&mut cutover).contains("with every acknowledged write"));
+    assert!(run_to_success(&mut cutover).contains("is already a cluster"));
+    assert!(run_to_error(&mut cluster.create_serve_command(0)).contains("has moved to"));
+    let promoted = Cluster::start_on_store(target, 1, SMALL_SIZE_FLAGS.into());
+    assert!(read_rows(&mut promoted.create_client()) == expected_rows);
+}
+
+#[test]
 fn backup_of_a_stopped_cluster_is_complete_and_takes_its_later_flushall() {
     let (mut cluster, target) = (Cluster::start(1, 3, "--allow-flush"), start_backup_store());
     write_rows(&mut cluster.create_client(), "first");
