@@ -38,9 +38,17 @@ A prototype also showed that 29% of the reads at Zipf 0.8 need unflushed rows, w
 | 12 | 18,000 | 1.04 to 1.17 s | |
 
 The median claim starts after 0.58 to 0.69 s, of which detection takes about 0.45 s. The namespace serves after 0.84 to 0.95 s, and the first commits take the rest.
-On the unmerged branch [`replica-reads`](replica-reads.md), a standby whose feed closes probes the owner at once, and reads the stream's head meanwhile. That should help after a kill, but not after a pause or a partition.
+
+Since then, a standby whose feed closes probes the owner at once, and reads the stream's head meanwhile. That helps after a kill, but not after a pause or a partition.
+At `1e7c7b58`, with terms, `--seconds 10` and 16 cores of a host whose other 16 ran another benchmark, in three alternating runs:
+
+| Nodes | Standbys | Writes resume | Median claim starts | Write p50 | Cores |
+|---|---|---|---|---|---|
+| 3 | None | 1.14 to 1.48 s | 0.61 to 0.83 s | 107 to 116 ms | 0.31 to 0.40 |
+| 3 | Feed and terms | 0.76 to 0.87 s | 0.28 to 0.30 s | 110 to 113 ms | 0.48 to 0.77 |
+| 12 | Feed and terms | 0.73 to 0.76 s | 0.23 to 0.24 s | | |
 
 ## Open
 
-- The goal of 0.7 s. The effect of the earlier probe is not measured on an idle host.
-- The feed's cost in write latency and capacity is not measured against a baseline. `TIERKV_STANDBY_INTERVAL=0s` gives one.
+- The goal of 0.7 s.
+- The cost in capacity. Under writes alone, standbys add half or more to the CPU time.

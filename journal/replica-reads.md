@@ -57,3 +57,9 @@ The simulation also found an owner that could never end its term, after two mach
 
 With `--replicas`, the simulation's clients of expiring rows, collections, scripts, ingests and erasure read replicas too. A restored bucket, `presume_exit`, a lost head, moves and drops have directed scenarios, but no model with terms.
 The wait for the end of a term is a second barrier, which hid some planted bugs of revocation. Those scenarios now run with standbys, and plant their bug without.
+
+## Cost
+
+[Write latency does not change](feed.md#figures). With hot keys on 12 nodes of one core, `tierkv bench faults` gave a steady fetch p99 of 8 to 9 ms with terms, and 4 to 5 ms without. We suspect the owner's wait (Q3).
+Two changes shorten it, and neither is measured: a worker delivers a commit round's votes without the peer thread, and a key that only later batches write no longer waits.
+The CPU time of a replica's round is not measured by itself.

@@ -43,4 +43,5 @@ The loads differ, so the table does not give each change's own gain. The owner's
 That run's misses began when the rows that had ever been read filled the cache, while 9% of it held the owner's dead rows. We had assumed that the share would begin before that.
 With a full cache, owner and standby each keep about half, and evict different cold rows. We infer that this causes the remaining misses. The last run evicted read rows only from its backfill on, so it says little about that state.
 
-A run with 1 GB of hot rows on each node was stopped before its report, so that size is not measured.
+With 1 GB of hot rows on each node, one run of a release build on an idle host missed the floor of 0.1%: 0.39, 0.13, 0.11 and 0.21% in four phases of 30 s, while the owners' misses rose from 0.11 to 0.78%.
+The options were `--direct --node-cores 3 --namespaces 36 --ssd-size 1536MiB --ssd-scale 2 --turnover-period 1h --backfill-size 0 --steady-phases 4`. The cause is not measured.

@@ -31,7 +31,7 @@ pub(super) fn handle_peer_datagram(ownership: &Ownership, address: SocketAddr, d
         Body::ReadMarks(round) if try_accept_round(ownership, &message, round) => {
             ownership.transport.reply(message.origin, Body::Marks(ownership.report_marks(round)));
         }
-        Body::Marks(_) if try_accept_datagram(ownership, &message) => {
+        Body::Marks(_) | Body::Votes(_) if try_accept_datagram(ownership, &message) => {
             ownership.transport.deliver_reply(message.origin, message.body);
         }
         _ => ownership.transport.forward_to_peer_thread(message),

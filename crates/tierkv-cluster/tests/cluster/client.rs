@@ -27,7 +27,7 @@ pub enum Reply {
     Indeterminate,
 }
 
-fn decode_counter(record: RecordRef<'_>) -> u64 {
+pub fn decode_counter(record: RecordRef<'_>) -> u64 {
     u64::from_le_bytes(record.get_value().try_into().unwrap())
 }
 

@@ -1,12 +1,14 @@
 //! Enabling a format on a running cluster, and the cluster-wide settings.
 
 use tierkv_cluster::{UpgradeError, upgrade_cluster, wait_for_settings};
-use tierkv_engine::{ClusterSettings, read_cluster_record, read_head, update_cluster_record};
+use tierkv_engine::{
+    ClusterSettings, ReadScope, read_cluster_record, read_head, update_cluster_record,
+};
 use tierkv_format::{ClusterRecord, Feature, FeatureSet};
 use tierkv_store::{Fault, FaultRule};
 use tokio::time::sleep;
 
-use crate::client::Request;
+use crate::client::{Request, decode_counter};
 use crate::harness::{SECOND, TestCluster, wait_until};
 
 fn list_deadlines(cluster: &TestCluster) -> Vec<u64> {
@@ -37,6 +39,35 @@ async fn running_nodes_adopt_an_upgrade_and_store_their_settings() {
         assert_eq!(head.get_common_features(), FeatureSet::STABLE);
     }
     assert_eq!(cluster.read_current_record().settings.erasure_deadline_ms, Some(90_000));
+}
+
+#[tokio::test(start_paused = true)]
+async fn replicas_answer_reads_only_after_an_upgrade() {
+    let cluster = TestCluster::create_with_features(1, 3, FeatureSet::EMPTY).await;
+    cluster.start_nodes(0..3).await;
+    cluster.execute_everywhere(0, Request::Increment, Some(1)).await;
+    let (namespace, store) =
+        (cluster.list_owned_namespaces(0)[0], cluster.backend.create_store(&cluster.env));
+    let read_replicas = async || {
+        let (key, mut values) = (cluster.get_key(namespace), Vec::new());
+        for node in cluster.list_running_nodes() {
+            if let Ok(reader) = node.cluster.open_replica_readers(&[namespace]).await.remove(0) {
+                let snapshot =
+                    reader.read_keys(&[key.view()], ReadScope::Store, |_, _| false).await.unwrap();
+                values
+                    .push(snapshot.records[0].as_ref().map(|record| decode_counter(record.view())));
+            }
+        }
+        values
+    };
+    sleep(40 * SECOND).await;
+    assert_eq!(read_replicas().await, []);
+    upgrade_cluster(&cluster.env, &store, FeatureSet::STABLE).await.unwrap();
+    sleep(40 * SECOND).await;
+    assert_eq!(read_replicas().await, [Some(1)]);
+    cluster.execute(0, namespace, Request::Increment).await;
+    cluster.kill_node(0);
+    assert_eq!(read_replicas().await, [Some(2)]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -166,12 +166,23 @@ impl Namespace {
         self.has_exposed_batch.load(SeqCst).then(|| self.term_state.lock().marked_batch)
     }
 
-    /// Is [`Self::get_exposed_batch`] if one of `keys` has an unpublished version.
+    /// Is [`Self::get_exposed_batch`] if one of `keys` has an unpublished version up to that batch.
     #[inline]
     pub(crate) fn find_exposed_write(&self, keys: &[Key<'_>]) -> Option<u64> {
-        let is_written =
-            |key: &Key<'_>| self.index.update(|index| index.get_newest(*key).1.is_some());
-        self.get_exposed_batch().filter(|_| keys.iter().any(is_written))
+        self.get_exposed_batch()
+            .filter(|batch| keys.iter().any(|key| self.has_unpublished_version(*key, *batch)))
+    }
+
+    fn has_unpublished_version(&self, key: Key<'_>, last_batch: u64) -> bool {
+        self.index.update(|index| {
+            index.get_newest(key).1.is_some_and(|newest_batch| {
+                newest_batch <= last_batch
+                    || index
+                        .list_unpublished(key)
+                        .iter()
+                        .any(|row| row.view().get_batch() <= last_batch)
+            })
+        })
     }
 
     pub(super) fn record_held_mark(&self, mark: Mark) {
