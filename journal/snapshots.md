@@ -51,14 +51,14 @@ The first fix listed commands in the evaluator, which single commands bypass, an
 
 ## Times
 
-One run of a test build, with the tool, three nodes and the stand-in (`s3` latency) on three shared cores, and 480 namespaces:
+One run, with the tool, three nodes and the stand-in (`s3` latency) on three shared cores, 480 namespaces, and 2 million rows of 200 bytes:
 
 | Command | Seconds |
 |---|---|
-| `snapshot create`, 100,000 rows | 1.1 |
-| `restore --apply` of 1,000 and of 100,000 rows | 6.0, 7.8 |
-| `export --snapshot` to a bucket | 5.0 with up to 128 namespaces at a time; an earlier drill took 33 with eight |
-| `drop` of 200,000 rows | 1.8 |
+| `snapshot create` | 1.0 |
+| `restore --apply` of 1,000 rows, and of all | 5.4, 10.7 |
+| `export --snapshot` to a bucket | 5.4 with up to 128 namespaces at a time; an earlier drill took 33 with eight |
+| `drop` of 200,000 rows, in a test build | 1.8 |
 
 ## Wrong guesses
 
