@@ -67,6 +67,12 @@ pub(crate) trait Transport {
         false
     }
 
+    /// Returns the part of the client buffers that holds input which the stream has not delivered yet.
+    #[inline]
+    fn get_input_size_bytes(&self) -> usize {
+        0
+    }
+
     /// Returns whether the stream holds input that it cannot return until more arrives.
     fn has_partial_record(&self) -> bool {
         false

@@ -91,6 +91,12 @@ impl Socket {
         &self.received[self.read_offset..]
     }
 
+    /// It can be several MiB, because a ring fills all its buffers before a receive is cancelled.
+    #[inline]
+    pub fn get_input_size_bytes(&self) -> usize {
+        self.received.capacity()
+    }
+
     #[inline]
     pub fn is_input_full(&self) -> bool {
         self.received.len() > MAX_UNREAD_BYTES

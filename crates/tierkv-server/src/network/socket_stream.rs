@@ -117,6 +117,12 @@ impl<S: SocketLayer> Transport for SocketTransport<S> {
         self.0.get_socket().records.as_ref().is_some_and(RecordTracker::has_partial_record)
     }
 
+    #[inline]
+    fn get_input_size_bytes(&self) -> usize {
+        let SocketStream { driver, index, .. } = self.0.get_socket();
+        driver.borrow().sockets[*index].get_input_size_bytes()
+    }
+
     fn get_input_ticket(&self) -> Option<RoundTicket> {
         let SocketStream { driver, index, .. } = self.0.get_socket();
         Some(driver.borrow().sockets[*index].input_ticket)

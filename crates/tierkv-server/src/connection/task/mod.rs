@@ -175,7 +175,7 @@ impl<T: Transport> Connection<T> {
         }
         let Session { reply_gate, worker, .. } = &mut self.session;
         reply_gate.update_state(&worker.server.client_memory, self.reservation.get_byte_count());
-        let input_bytes = self.reader.get_size_bytes();
+        let input_bytes = self.get_input_size_bytes();
         let get_budget = |session: &Session| Budget {
             limits: get_limits(session, &self.reservation, input_bytes),
             unsent_bytes: self.output.get_queue().get_length(),
@@ -190,13 +190,18 @@ impl<T: Transport> Connection<T> {
     }
 
     #[inline]
+    fn get_input_size_bytes(&self) -> usize {
+        self.reader.get_size_bytes() + self.transport.get_input_size_bytes()
+    }
+
+    #[inline]
     fn poll_forwarded_commands(&mut self, context: &mut Context<'_>) -> io::Result<bool> {
         if self.session.proxy.as_ref().is_none_or(|proxy| proxy.forwarder.is_idle()) {
             return Ok(false);
         }
         let limits = match self.runner.whole_step_token {
             Some(_) => REDUCED_LIMITS,
-            None => get_limits(&self.session, &self.reservation, self.reader.get_size_bytes()),
+            None => get_limits(&self.session, &self.reservation, self.get_input_size_bytes()),
         };
         let Session { proxy: Some(proxy), worker, replies, write_gate, reply_gate, .. } =
             &mut self.session
