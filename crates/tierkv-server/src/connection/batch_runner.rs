@@ -7,6 +7,7 @@ use tierkv_cluster::RoundTicket;
 use tierkv_commands::CommandKind;
 use tokio::time::Instant;
 
+use super::COMMANDS_PER_STEP;
 use super::backlog::Backlog;
 use super::cpu_prefetch::CpuPrefetcher;
 use super::flow_control::FlowControl;
@@ -27,6 +28,9 @@ use super::write_scheduler::ReplyTurn;
 use crate::handlers::{Flow, Session};
 use crate::monitoring::CommandLabel;
 use crate::worker::Worker;
+
+/// This many discarded reads of a reset connection count as one command of a step.
+const DISCARDS_PER_COMMAND: usize = 8;
 
 /// Why a connection starts no further command.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -329,14 +333,23 @@ impl BatchRunner {
                     max_reply_bytes = limits.reply_bytes;
                 }
             }
-            input.prefetch_if_due(&prefetcher);
+            if !is_reset {
+                input.prefetch_if_due(&prefetcher);
+            }
             match input.peek_request(&batch) {
                 Next::Request(ref request)
                     if is_reset
                         && request.command.kind == CommandKind::Read
                         && !session.is_in_transaction() =>
                 {
-                    step.record_skipped_request()
+                    // Under overload, clients that time out leave several times as many reads as were served.
+                    input.consume_request();
+                    let count = input.discard_reads(DISCARDS_PER_COMMAND * COMMANDS_PER_STEP);
+                    (0..=count / DISCARDS_PER_COMMAND).for_each(|_| step.record_skipped_request());
+                    match input.get_length() {
+                        0 => return Stall::Input,
+                        _ => continue,
+                    }
                 }
                 Next::Request(ref request) => {
                     if !has_read && request.command.kind == CommandKind::Read {

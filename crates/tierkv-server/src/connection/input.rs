@@ -6,8 +6,8 @@ use std::task::{Context, Poll};
 
 use smallvec::SmallVec;
 use tierkv_commands::{
-    Arguments, Command, CommandError, CommandId, Frame, ProtocolError, RequestLimits,
-    RequestParser, Role, resolve_command,
+    Arguments, Command, CommandError, CommandId, CommandKind, Frame, ProtocolError, RequestLimits,
+    RequestParser, Role, find_command, resolve_command,
 };
 use tierkv_format::{Key, KeyHasher, Position};
 use tokio::io::AsyncRead;
@@ -379,6 +379,29 @@ impl Input {
             self.buffer.shrink_to(STREAMING_CAPACITY);
         }
         needs_reply
+    }
+
+    /// Consumes up to `max_count` reads behind an exhausted window, without hashing their keys. Returns their number.
+    #[cold]
+    pub fn discard_reads(&mut self, max_count: usize) -> usize {
+        let mut count = 0;
+        // The parser would rewrite an inline request, which it must do only once.
+        while count < max_count
+            && self.next_index == self.window.len()
+            && self.protocol_error.is_none()
+            && self.buffer.get(self.start) == Some(&b'*')
+        {
+            self.parser.release_frames();
+            let result = self.parser.parse(&mut self.buffer[self.start..]);
+            self.protocol_error = result.err();
+            let Ok(Some(frame)) = result else { break };
+            let name = self.parser.get_arguments(frame, &self.buffer[self.start..]).iter().next();
+            if name.and_then(find_command).is_none_or(|command| command.kind != CommandKind::Read) {
+                break;
+            }
+            (self.start, count) = (self.start + frame.get_length(), count + 1);
+        }
+        count
     }
 
     /// Returns the size of the request.

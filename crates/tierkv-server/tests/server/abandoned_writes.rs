@@ -320,3 +320,22 @@ async fn known_bug_write_whose_close_is_hidden_does_not_undo_a_delete() {
         "the abandoned write restored the key"
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn writes_between_the_discarded_reads_of_a_reset_connection_apply() {
+    for port in [Port::Cluster, Port::Proxy] {
+        let [node] = Deployment::default().start_nodes().await;
+        let (mut client, mut input) = (node.connect_to_port(port), Vec::new());
+        client.call("PING").await;
+        for read_count in [1500, 1, 70, 300] {
+            input.extend(encode_commands(&vec!["GET key"; read_count]));
+            input.extend(b"GET key\r\nINCR count\r\n");
+            input.extend(encode_commands(&vec!["GET key"; 100]));
+            input.extend(encode_commands(&["MULTI", "GET {count}", "INCR count", "EXEC"]));
+        }
+        client.0.write_all(&input).await.unwrap();
+        drop(client);
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(node.connect().call("GET count").await, "$8", "{port:?}");
+    }
+}
