@@ -4,31 +4,28 @@
 //! A long one is shared with the index, and copied only into the segment. If little of it has
 //! changed, the buffer holds the changes, and the segment may get an edit instead.
 
+mod order;
+
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use tierkv_cache::{
-    AppendHint, LockedIndex, Lookup, OwnedRow, Row, RowIndex, SharedRow, preload_value,
-};
+use tierkv_cache::{AppendHint, LockedIndex, Lookup, OwnedRow, Row, RowIndex, SharedRow};
 use tierkv_format::edit::Edit;
 use tierkv_format::ledger::{LedgerEntry, find_ttl_class};
 use tierkv_format::record::RecordPatch;
 use tierkv_format::{Key, OwnedKey, Position, Record, RecordRef};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
-use tierkv_runtime::{MemoryPool, Reservation, yield_if_due};
+use tierkv_runtime::{MemoryPool, Reservation};
 
+use self::order::Order;
 use super::admission::Admission;
 use super::transaction::{Content, Difference, Version};
-use crate::rows::LargeWrite;
 
 /// The version's header, its slot in the index, and its entry.
 const RECORD_OVERHEAD_BYTES: usize = 128;
 pub(super) const MAX_COPIED_BYTES: usize = 256;
 /// A batch reserves up to this much ahead, because all threads share the pool's counter.
 const MAX_SPARE_BYTES: usize = 32 << 10;
-/// Sorting reads the buffer in random order, so this much of it is first loaded in address order.
-const MAX_PRELOADED_BYTES: usize = 128 << 10;
-
 /// A larger patch would hold the lock of the row index for too long, so it is applied to a copy.
 const MAX_LOCKED_PATCH_ENTRY_COUNT: usize = 64;
 
@@ -70,19 +67,6 @@ struct Entry {
     changes: Option<Changes>,
     position: Position,
     location: Location,
-}
-
-/// The entries in record order.
-struct Order {
-    positions: Arc<[Position]>,
-    entry_indexes: Vec<u32>,
-    /// The edits.
-    encoded: Vec<u8>,
-    /// Those of `entry_indexes` whose row is paged, and is logged whole.
-    paged_indexes: Vec<u32>,
-    /// The entry index, the length and the part of `replay_bytes` of each row that is edited or paged.
-    changing_rows: Vec<[u32; 3]>,
-    replay_bytes: usize,
 }
 
 pub(crate) struct Batch {
@@ -190,28 +174,6 @@ impl Batch {
                 row.prefetch();
             }
         }
-    }
-
-    fn get_logged_length(&self, entry: &Entry) -> usize {
-        let record = self.get_record(entry);
-        self.get_edit(entry).map_or(record.get_length(), |edit| edit.get_record_length(record))
-    }
-
-    /// Returns the length of a log of whole records whose replay takes as long as this batch's.
-    pub fn get_replay_bytes(&self) -> usize {
-        self.get_order().replay_bytes
-    }
-
-    /// Returns the rows of at least `min_bytes` that are edited or paged.
-    pub fn list_large_writes(&self, min_bytes: usize) -> impl Iterator<Item = LargeWrite<'_>> {
-        let rows = self.get_order().changing_rows.iter();
-        rows.filter(move |[_, length, _]| *length as usize >= min_bytes).map(
-            |[index, _, log_bytes]| {
-                let entry = &self.entries[*index as usize];
-                let (record, edit) = (self.get_record(entry), self.get_edit(entry));
-                LargeWrite { record, edit, log_bytes: *log_bytes as usize }
-            },
-        )
     }
 
     /// Returns whether `admission` allows `byte_count` more bytes.
@@ -463,60 +425,12 @@ impl Batch {
         }
     }
 
-    /// The batch must take no further write.
-    fn get_order(&self) -> &Order {
-        self.order.get_or_init(|| {
-            self.prefetch_shared_rows();
-            preload_value(&self.buffer[..self.buffer.len().min(MAX_PRELOADED_BYTES)]);
-            let mut order: Vec<(Position, u32)> =
-                self.entries.iter().map(|entry| entry.position).zip(0..).collect();
-            order.sort_unstable_by_key(|(position, _)| *position);
-            for colliding in order.chunk_by_mut(|left, right| left.0 == right.0) {
-                colliding.sort_unstable_by_key(|(_, index)| {
-                    self.get_record(&self.entries[*index as usize]).get_key()
-                });
-            }
-            let (mut encoded, mut paged_indexes, mut replay_bytes) = (Vec::new(), Vec::new(), 0);
-            let mut changing_rows = Vec::new();
-            for (_, index) in &order {
-                let entry = &self.entries[*index as usize];
-                let record = self.get_record(entry);
-                let former_bytes = replay_bytes;
-                replay_bytes += self.get_logged_length(entry);
-                if let Some(edit) = self.get_edit(entry) {
-                    record_probe("engine.edit_logged");
-                    edit.append_record(&mut encoded, record);
-                    replay_bytes += scale_edited_bytes(record, edit.value_length as usize);
-                } else if record.get_paged_value().is_some() {
-                    paged_indexes.push(*index);
-                } else {
-                    continue;
-                }
-                let log_bytes = replay_bytes - former_bytes;
-                changing_rows.push([*index, record.get_length() as u32, log_bytes as u32]);
-            }
-            Order {
-                encoded,
-                paged_indexes,
-                changing_rows,
-                replay_bytes,
-                positions: order.iter().map(|(position, _)| *position).collect(),
-                entry_indexes: order.iter().map(|(_, index)| *index).collect(),
-            }
-        })
-    }
-
     pub fn list_keys(
         &self,
         is_selected: impl Fn(Position) -> bool,
     ) -> impl Iterator<Item = OwnedKey> {
         let entries = self.entries.iter().filter(move |entry| is_selected(entry.position));
         entries.map(|entry| self.get_record(entry).get_key().to_owned_key())
-    }
-
-    /// Returns the positions of the records, in order.
-    pub fn list_positions(&self) -> Arc<[Position]> {
-        self.get_order().positions.clone()
     }
 
     /// Returns the positions of the records that only rows of tracked imports wrote, and then the others.
@@ -530,28 +444,5 @@ impl Batch {
                 .filter_map(move |(entry, flag)| (flag == is_imported).then_some(entry.position))
         };
         (filter_positions(true).collect(), filter_positions(false).collect())
-    }
-
-    /// Returns the records in record order. Paged rows without an edit are encoded into `buffer`.
-    pub async fn sort_records<'a>(&'a self, buffer: &'a mut Vec<Vec<u8>>) -> Vec<RecordRef<'a>> {
-        let Order { entry_indexes, encoded, paged_indexes, .. } = self.get_order();
-        *buffer = vec![Vec::new(); paged_indexes.len()];
-        for (index, bytes) in paged_indexes.iter().zip(&mut *buffer) {
-            record_probe("engine.paged_row_logged");
-            let record = self.get_record(&self.entries[*index as usize]);
-            record.append_encoded_in_steps(bytes, yield_if_due).await;
-        }
-        let (mut encoded, mut paged_rows) = (&encoded[..], buffer.iter());
-        let get_record = |index: &u32| {
-            let entry = &self.entries[*index as usize];
-            let mut record = self.get_record(entry);
-            if entry.changes.is_some() {
-                (record, encoded) = RecordRef::parse(encoded).expect("get_order encoded the edit");
-            } else if record.get_paged_value().is_some() {
-                record = RecordRef::from_encoded(paged_rows.next().expect("it is encoded above"));
-            }
-            record
-        };
-        entry_indexes.iter().map(get_record).collect()
     }
 }
