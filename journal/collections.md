@@ -106,7 +106,7 @@ without its value. Reading the code found it; the random tests had no such small
 
 - Paging a wide hash at its first change made scattered single changes of 3,000 hashes 31% slower than 0.2.0, and raised an unrelated read's p99 from 7-10 ms to 25-29 ms (three runs on a busy machine).
   A hash is now paged at its second change before a flush.
-- With 60 changing windows of 100,000 members on a node of 1 GiB, only 13 to 29 writes a second succeeded, because each flush makes the next change log the whole value again. At that size it is still open.
+- With 60 changing windows of 100,000 members on a node of 1 GiB, only 13 to 29 writes a second succeeded, because each flush makes the next change log the whole value again. That size [exceeds its row cache](merged-logs.md#limits).
 - A transaction of random choices with large negative counts ran for 31 s. The count is now limited, and counts as work.
 
 ## Changes to large values
@@ -125,7 +125,7 @@ Encoding pages for a log or a flush now yields; its gain was not measured by its
 Scattered `HSET`s (`hset --keys 3000 --members 1000`) took 96-110 µs just before these changes, against 85-91 µs in 0.2.0. The cause is unknown.
 We guessed at paging, and paged hashes below 256 KiB only at their second change before a commit. Two runs gave 110 and 125 µs against 126 and 129, which is within the noise, so that was not kept.
 
-Nearly all of the remaining bytes are the whole copy in each flush interval. Two layouts would remove it, and neither was built:
+Nearly all of the remaining bytes are the whole copy in each flush interval. [Merged logs](merged-logs.md) later removed most of it. Two layouts would too, and neither was built:
 
 | Layout | Gain | Cost |
 |---|---|---|

@@ -29,3 +29,10 @@ the namespace's changes. It also follows at 64 merged logs, at 64 KiB of their d
 - The restoration of a lost log finds a base by its batch. Without the range in the merged log's metadata, it applied a later edit to an older version, and a sliding window has a constant length, so no check would have failed.
 - A replica that has applied only part of a merged log cannot be promoted.
 - Wrong guess: only paged or edited versions need to count as large. A wide hash is logged whole before it is paged, so that copy counted as a change, and no hash was ever merged. The tests found it.
+
+## Limits
+
+The first change of a value after a flush or a load still logs it whole, and its flush writes it whole. So a value that changes less than once in a period gains nothing.
+
+The changing values must fit the row cache, which is 16% of a small node's memory. On a node of 1 GiB, 94% of 1,000 updates/s succeeded with 24 windows of 100,000 members, at 152 KB of log each.
+With 60 windows 5% did, and an unrelated read's p99 was 289 ms (single runs of 20 s). Those windows take 240 MB even when encoded, and the cache has 160 MB. Only a record for each page would serve them from the SSD.
