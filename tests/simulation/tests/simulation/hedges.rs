@@ -7,11 +7,12 @@ use tierkv_server::Port;
 use tierkv_simulation::client::Client;
 use tierkv_simulation::failure::Check;
 use tierkv_simulation::parameters::Parameters;
+use tierkv_simulation::process::Process;
 use tierkv_simulation::request_path::{Workload, run_workload};
 use tierkv_simulation::resp::Reply;
 use tierkv_simulation::run_scenario;
 use tierkv_simulation::world::World;
-use tierkv_store::Fault;
+use tierkv_store::{Fault, Latency};
 use tokio::time::{Instant, sleep};
 
 use crate::stage::{SECOND, Stage, create_parameters, expect_success};
@@ -81,13 +82,24 @@ fn create_fetch() -> (Vec<String>, Vec<Reply>) {
     (commands, replies)
 }
 
+/// Rewrites the rows with the same values, on a new connection whenever the previous one waits.
+async fn write_continuously(world: Arc<World>, entry: Arc<Process>) {
+    let mut client = Client::new(&world);
+    (client.port, client.timeout) = (Port::Proxy, SECOND / 4);
+    let writes = Vec::from_iter((0..ROW_COUNT).map(|index| format!("SET s{index} {index}")));
+    loop {
+        client.send_commands(&entry, &writes).await;
+        sleep(SECOND / 100).await;
+    }
+}
+
 async fn fetch_through_fault(world: Arc<World>, fault: OwnerFault, has_outage: bool) {
     world.start_nodes();
     world.wait_until_converged().await;
     let owner = world.find_owner(0).unwrap();
     let others = (0..world.machines.len()).filter(|index| *index != owner).collect();
     let mut stage = Stage { world: world.clone(), client: Client::new(&world), owner, others };
-    let entry = world.get_process(stage.others[0]);
+    let entry = world.get_process((owner + 1) % world.machines.len());
     stage.client.port = stage.client.random.choose(&[Port::Proxy, Port::Shard]);
     let writes = Vec::from_iter((0..ROW_COUNT).flat_map(|index| {
         [
@@ -97,9 +109,10 @@ async fn fetch_through_fault(world: Arc<World>, fault: OwnerFault, has_outage: b
         ]
     }));
     stage.client.send_commands(&entry, &writes).await;
+    let _writer = world.spawn(write_continuously(world.clone(), entry.clone()));
     sleep(5 * SECOND).await;
     let (fetch, expected) = create_fetch();
-    for index in 0..300 {
+    for index in 0..200 {
         if index == FAULT_INDEX {
             world.backend.set_faults(has_outage.then_some(Fault::Unavailable.into()));
             match fault {
@@ -119,7 +132,7 @@ async fn fetch_through_fault(world: Arc<World>, fault: OwnerFault, has_outage: b
     }
     world.backend.clear_faults();
     world.network.heal();
-    world.find_process(stage.owner).inspect(|process| process.resume());
+    world.list_processes().iter().for_each(|process| process.resume());
 }
 
 #[test]
@@ -130,6 +143,7 @@ fn fetches_succeed_at_once_while_an_owner_is_dead_frozen_or_cut_off() {
         let mut parameters = Parameters {
             zone_count: 3,
             namespace_count: 12,
+            store_latency: Latency::Fixed(Duration::from_millis(30)),
             network_latency: Duration::from_millis(seed / 12),
             ..create_parameters(node_count).with_replicas()
         };
