@@ -145,8 +145,7 @@ fn fetches_succeed_while_an_owner_is_killed_or_frozen_in_an_outage() {
     let directory = tempfile::tempdir().unwrap();
     let arguments = "faults --faults kill-in-outage,freeze-in-outage --rows 2000 --fetch-width 20 --rate 2000 \
                      --namespaces 6 --warm-up 3s --duration 3s --json";
-    let mut command = create_bench_command(arguments, directory.path());
-    let report = run_to_json(command.args(["--system", "tierkv=tierkv --unstable-features"]));
+    let report = run_to_json(&mut create_bench_command(arguments, directory.path()));
     for run in report["runs"].as_array().unwrap() {
         let trial = &run["with_fault"];
         assert_eq!(trial["run"]["failed_fetches"], 0, "{}", trial["run"]["read_errors"]);

@@ -367,9 +367,7 @@ fn initialize_cluster(
     let run_init = |namespace_count: Option<u16>| {
         let mut command = launcher.create_command(&["init"]);
         command.envs(system.variables.iter().cloned());
-        command.args(
-            (has_collections || system.has_unstable_features).then_some("--unstable-features"),
-        );
+        command.args(has_collections.then_some("--unstable-features"));
         command.args(namespace_count.map(|count| format!("--namespaces={count}"))).output()
     };
     let mut output = run_init(machine.namespaces)?;

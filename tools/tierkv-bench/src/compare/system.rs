@@ -38,8 +38,6 @@ pub struct System {
     pub program: Program,
     /// The load of a tierkv cluster goes to its direct ports.
     pub is_direct: bool,
-    /// Its cluster is initialized with `--unstable-features`, which is given among the flags.
-    pub has_unstable_features: bool,
     pub variables: Vec<(String, String)>,
     pub flags: Vec<String>,
 }
@@ -69,15 +67,12 @@ impl FromStr for System {
             address if address.starts_with('@') => Program::Running(address[1..].to_owned()),
             path => Program::Tierkv(std::path::absolute(path)?),
         };
-        let (init_flags, flags): (Vec<_>, _) =
-            words.map(str::to_owned).partition(|flag| flag == "--unstable-features");
         Ok(Self {
             label: label.to_owned(),
             program,
             is_direct: name == "tierkv-direct" || name.starts_with(DIRECT_PREFIX),
             variables,
-            has_unstable_features: !init_flags.is_empty(),
-            flags,
+            flags: words.map(str::to_owned).collect(),
         })
     }
 }
