@@ -35,16 +35,22 @@ type Readers = BTreeMap<NamespaceId, Result<ReplicaReader, ReplicaRefusal>>;
 type Round = BoxFuture<'static, Arc<Readers>>;
 /// The namespaces of a round. It is `None` once that has started.
 type RoundNamespaces = Arc<Mutex<Option<Vec<NamespaceId>>>>;
+type JoinableRound = (RoundNamespaces, WeakShared<Round>);
 
-/// Lets the batches of one loop iteration share a round with the witnesses.
+/// Lets the batches of one loop iteration share a round. It has the latest one for each list of the
+/// witnesses' process IDs, because a silent witness delays all batches of its round.
 #[derive(Default)]
-pub(crate) struct ReplicaRounds(Mutex<Option<(RoundNamespaces, WeakShared<Round>)>>);
+pub(crate) struct ReplicaRounds(Mutex<BTreeMap<Vec<u64>, JoinableRound>>);
 
 impl ReplicaRounds {
     /// Returns a round for `namespaces` that has not started (Q5).
     fn join_round(&self, worker: &Arc<Worker>, namespaces: Vec<NamespaceId>) -> Shared<Round> {
-        let mut latest = self.0.lock();
-        if let Some((shared_namespaces, round)) = &*latest
+        let find_term = |id: &NamespaceId| worker.server.engine.get_replica(*id)?.get_term();
+        let term = namespaces.iter().find_map(find_term);
+        let witnesses = term.iter().flat_map(|term| &term.witnesses);
+        let key = Vec::from_iter(witnesses.map(|witness| witness.process_id));
+        let mut rounds = self.0.lock();
+        if let Some((shared_namespaces, round)) = rounds.get(&key)
             && let Some(round) = round.upgrade()
         {
             match &mut *shared_namespaces.lock() {
@@ -66,7 +72,8 @@ impl ReplicaRounds {
             Arc::new(namespaces.into_iter().zip(readers).collect())
         };
         let round = round.boxed().shared();
-        *latest = round.downgrade().map(|round| (shared_namespaces, round));
+        rounds.retain(|_, (_, round)| round.upgrade().is_some());
+        rounds.extend(round.downgrade().map(|round| (key, (shared_namespaces, round))));
         round
     }
 }

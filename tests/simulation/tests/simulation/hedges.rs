@@ -9,13 +9,13 @@ use tierkv_simulation::failure::Check;
 use tierkv_simulation::parameters::Parameters;
 use tierkv_simulation::process::Process;
 use tierkv_simulation::request_path::{Workload, run_workload};
-use tierkv_simulation::resp::Reply;
+use tierkv_simulation::resp::{Connection, Reply};
 use tierkv_simulation::run_scenario;
 use tierkv_simulation::world::World;
 use tierkv_store::{Fault, Latency};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::stage::{SECOND, Stage, create_parameters, expect_success};
+use crate::stage::{SECOND, Stage, check_rule, create_parameters, expect_success};
 
 const SEED_COUNT: u64 = 40;
 const MAX_SEED_COUNT: u64 = 400;
@@ -152,4 +152,32 @@ fn fetches_succeed_at_once_while_an_owner_is_dead_frozen_or_cut_off() {
         let report = run_scenario(seed, parameters, None, scenario);
         expect_success((seed, fault, has_outage, node_count), &report);
     }
+}
+
+/// The second read arrives during the hedge of the first, and has then made no attempt of its own.
+#[test]
+fn read_behind_a_hedged_read_of_a_dead_owner_is_hedged_too() {
+    async fn run(world: Arc<World>) {
+        let stage = Stage::start(world.clone()).await;
+        sleep(3 * SECOND).await;
+        world.backend.set_faults([Fault::Unavailable.into()]);
+        world.kill_node(stage.owner);
+        sleep(SECOND).await;
+        let stream = world.get_process(stage.others[0]).connect_to_port(Port::Proxy, 0).unwrap();
+        let (mut connection, read) = (Connection::new(stream), "EXISTS absent".to_string());
+        for gap_ms in 0..10 {
+            for _ in 0..2 {
+                connection.send_commands(std::iter::once(&read)).await;
+                sleep(Duration::from_millis(gap_ms)).await;
+            }
+            for _ in 0..2 {
+                let reply = timeout(SECOND / 10, connection.receive_reply()).await;
+                assert_eq!(reply, Ok(Some(Reply::Integer(0))), "gap_ms={gap_ms}");
+            }
+        }
+        world.backend.clear_faults();
+    }
+    let mut parameters = create_parameters(4).with_replicas();
+    (parameters.network_latency, parameters.node.disk_cache_bytes) = (SECOND / 1000, 64 << 20);
+    check_rule("hedge_passes_stay_stopped", parameters, run);
 }

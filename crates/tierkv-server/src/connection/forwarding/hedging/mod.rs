@@ -16,6 +16,7 @@ use slab::Slab;
 use smallvec::SmallVec;
 use tierkv_engine::ReadScope;
 use tierkv_runtime::Reservation;
+use tierkv_runtime::instrument::is_bug_planted;
 use tokio::time::Instant;
 
 pub(crate) use self::policy::HedgePolicy;
@@ -143,8 +144,11 @@ impl Forwarder {
             hedges.pass_time = Some(hedges.pass_time.map_or(time, |other| other.min(time)));
             hedges.pass_backoff = Duration::ZERO;
         }
-        hedges.needs_pass |=
-            std::mem::take(&mut hedges.has_new_command) && self.pipeline.has_unrouted_command();
+        // A read can lose its owner in any dispatch, also after the passes have stopped.
+        let has_stopped =
+            hedges.pass_time.is_none() && !is_bug_planted("hedge_passes_stay_stopped");
+        hedges.needs_pass |= (std::mem::take(&mut hedges.has_new_command) || has_stopped)
+            && self.pipeline.has_unrouted_command();
         let old_count = hedges.running.len();
         let is_requested = std::mem::take(&mut hedges.needs_pass)
             && (hedges.pass_time.is_none()

@@ -1,4 +1,4 @@
-//! Divides the groups of late reads among their replicas, and sends one request to each.
+//! Divides the groups of late reads among their replicas, and sends the requests.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,6 +29,8 @@ enum Replica {
 }
 
 struct PlannedHedge {
+    /// Each owner has its own witnesses, whose round must not delay the reads of another owner.
+    owner_link_id: Option<u64>,
     replica: Replica,
     scope: ReadScope,
     groups: Vec<ReadGroup>,
@@ -73,11 +75,19 @@ impl<'a> Plan<'a> {
         };
         owner.inspect(|link| link.silence.start_probe(link, self.delay, self.now));
         let Some(scope) = history.find_scope(status, self.now) else { return false };
+        let owner_link_id = owner.map(|link| link.id);
         let is_same = |hedge: &PlannedHedge| {
-            hedge.scope == scope && get_link_id(&hedge.replica) == get_link_id(&replica)
+            (hedge.owner_link_id, hedge.scope) == (owner_link_id, scope)
+                && get_link_id(&hedge.replica) == get_link_id(&replica)
         };
         let index = self.hedges.iter().position(is_same).unwrap_or_else(|| {
-            self.hedges.push(PlannedHedge { replica, scope, groups: Vec::new(), read_count: 0 });
+            self.hedges.push(PlannedHedge {
+                owner_link_id,
+                replica,
+                scope,
+                groups: Vec::new(),
+                read_count: 0,
+            });
             self.hedges.len() - 1
         });
         self.assignments.push((index, status == OwnerStatus::Late));
@@ -133,7 +143,7 @@ impl Forwarder {
     }
 
     fn send_hedge(&mut self, hedge: PlannedHedge, state: &ConnectionState<'_>) {
-        let PlannedHedge { replica, scope, groups, read_count } = hedge;
+        let PlannedHedge { replica, scope, groups, read_count, .. } = hedge;
         let (worker, histories) = (state.worker, &mut self.hedges.histories);
         let known_bytes = groups.iter().map(|group| histories[&group.numbers[0]].reply_bytes);
         let credit_bytes = read_count * self.pipeline.get_read_credit_bytes()
