@@ -24,16 +24,47 @@ The review's figures come from a queueing model of 40 nodes.
 
 The first hedge always reads only caches. The store costs a second round trip, which is small beside a GET, and keeps one miss from delaying the other reads of its hedge.
 
-The simulation has four planted bugs: a hedge that passes a write, either copy's reply after the other's, and a hedge that joins a round which has started. Its first 60 seeds find each.
+The simulation has four planted bugs: a hedge that passes a write, either copy's reply after the other's, and a hedge that joins a round which has started. Its first 60 seeds found each. Of 3,000 further seeds none had a wrong order, and 7 missed a deadline by up to 0.8 s; their causes were not examined.
 
 ## Results
 
-RESULTS
+`tierkv bench faults --nodes 12 --zones 3 --store-cores 1 --total-memory 24GiB`: one core for each node, 480 namespaces, a million hashes in RAM, fetches of 200 rows, and the stand-in with S3's latency.
+Two clusters ran side by side on a virtual machine with 32 AMD EPYC cores and one disk. Each figure is one run of 7 or 8 s, with about 10,000 fetches at 300,000 operations/s, where the nodes use 65% of their cores.
+The capacity was not searched; the steady p99 exceeded 5 ms at that rate. No answer was wrong.
+
+| Fault | Operations/s | Without replica reads | `c96649aa` | With Q8 and the present Q7, before `90742030` |
+|---|---|---|---|---|
+| None: p99, ms | 300,000 | 5.4, 18.7 | 8.1-9.8 | 7.2-9.3; 4.4 for one cluster alone |
+| None: CPU µs for an operation | 300,000 | 23.3, 24.5 | 25.0-25.5 | 24.0-26.3 |
+| None: write p50, ms | 300,000 | 140, 141 | 136-141 | |
+| Freeze: slowest fetch, ms | 300,000 | | 20 | 89 |
+| | 150,000 | | 15 | |
+| Kill: slowest fetch, ms | 300,000 | 1,023 | 784 | 146, 651, 669, 693 |
+| Kill: fetches over 50 ms | 300,000 | 1,467 | 361 | 110, 175, 8, 2 |
+| Kill: slowest fetch, ms | 150,000 | | | 48, 57 |
+| | 450,000 | | 263 | |
+| Kill in an outage: failed fetches | 300,000 | | 2 | 5 |
+| Freeze in an outage: failed fetches | 300,000 | | 20 | |
+| Stalls: p99, ms | 300,000; last column 200,000 | 48 | 10.3 | 40 |
+| Frozen zone: fetches over 50 ms (failed) | 220,000; last column 150,000 | | 2,713 (276) | 2,161 (672) |
+| From SSD, freeze or kill: fetches over 50 ms, of 5,200 | 150,000 | | 29, 46 | |
+
+`90742030` fixes two causes of these misses (below), and was not measured on that machine. On six nodes of a debug build on a busy one, a kill in an outage had fetches of 50 to 62 ms in most seconds before it.
+Afterwards the slowest fetches of three runs took 12, 19 and 260 ms, that of a kill 44 ms, and stalls gave a p99 of 12 ms.
+
+Open:
+
+- **A lost zone** stops wide fetches for 2 to 4 s. A replica that is also a witness needs both other witnesses (Q7), and one is in the owner's zone. In the simulation, such reads wait 1 s for the takeover. `c96649aa` had no such rule, served the first 2 s with a p99 of 85 ms, and then failed reads for a cause that was not found.
+- **In an outage,** up to 0.2% of the fetches fail. Replicas refused a few rows, probably as uncached; that was not confirmed.
+- **A takeover at 65% CPU** doubles or triples the p50 for a second, and in three of five kills over 100 fetches took more than 50 ms. With 48 namespaces none did.
 
 ## Failures and wrong guesses
 
 - Every takeover delayed some fetches by 53 ms, even with a store without latency. The replicas were not the cause: the first batch for the new owner named the old epoch, and its entry round held the refusal until its timeout.
   A round now fails as soon as a witness knows a higher epoch.
+- After a kill, a few fetches waited 0.7 s for the takeover. The guesses were a slow promotion and a busy disk, but it also happened with the caches in RAM. The code showed a read behind a hedged read of its slot that got no hedge:
+  it had made no attempt of its own, so the scans had stopped. The simulation reproduces that.
+- All hedges of one loop iteration shared a round. One that waited 46 ms for a silent witness then held the reads of a dead owner too. Each owner's hedges now have their own requests and rounds.
 - The first version scanned a connection's late reads and probed their owners every few milliseconds. A cold start keeps reads late for 2 s, so the scans now back off.
 - The first directed simulation failed in an outage because its nodes had no SSD. A replica keeps flushed rows that nobody writes only there.
 
