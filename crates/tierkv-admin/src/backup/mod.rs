@@ -121,14 +121,14 @@ impl Backup {
     /// Copies the settings and scripts. Returns the time, the journal's objects, and the source's record.
     async fn start_pass(&self) -> Result<(u64, BTreeSet<String>, ClusterRecord)> {
         let Admin { env, store, .. } = &self.copy;
-        let start_ms = self.source.store.read_validated_time_ms().await?;
+        let start_ms = store.read_validated_time_ms().await?;
         let journal_keys = list_journal(store).await?;
         let script_keys = scripts::list_scripts(store).await?;
+        self.check_fence().await?;
         let record = recover_record(&self.source.store).await?;
         if record.backup.as_ref().is_none_or(|backup| backup.id != self.id) {
             bail!(BackupEnded("the cluster has forgotten this backup".into()));
         }
-        self.check_fence().await?;
         let copy_settings = |copy: &mut ClusterRecord| {
             if let Some(source) = copy.source.clone().filter(|_| copy.is_same_cluster(&record)) {
                 *copy = ClusterRecord {

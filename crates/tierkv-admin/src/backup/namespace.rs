@@ -103,6 +103,10 @@ impl Backup {
     ) -> Result<(ManifestPair, Manifest)> {
         let pair = self.copy.read_manifest_pair(namespace).await?;
         let source = reader.read_published_manifest(namespace).await?;
+        ensure!(
+            source.cluster_id == self.copy.cluster_record.cluster_id,
+            "it belongs to another cluster"
+        );
         let Some(head) = pair.get_newest() else {
             ensure!(self.is_source_stopped || source.backup_id == self.id, NotAnnounced);
             return Ok((pair, source));

@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 
 use anyhow::Result;
-use tierkv_format::id::SCRIPT_PREFIX;
+use bytes::Bytes;
+use tierkv_format::id::{SCRIPT_GENERATION_KEY, SCRIPT_PREFIX};
 use tierkv_lua::{compute_digest, parse_digest};
-use tierkv_store::{Download, ListedName, Object, Priority, Store};
+use tierkv_store::{Download, ListedName, Object, Priority, Store, StoreError};
 
 use super::Backup;
 use super::objects::{delete_objects, store_object};
@@ -20,9 +21,17 @@ pub(super) async fn list_scripts(store: &Store) -> Result<BTreeSet<String>> {
     Ok(store.list_confirmed(SCRIPT_PREFIX, Priority::Compaction, parse_name).await?)
 }
 
+async fn read_generation(store: &Store) -> Result<Option<Bytes>> {
+    match store.get_object(SCRIPT_GENERATION_KEY, Priority::Compaction).await {
+        Err(StoreError::NotFound { .. }) => Ok(None),
+        object => Ok(Some(object?.bytes)),
+    }
+}
+
 impl Backup {
     /// `listed_keys` are the backup's scripts from before the last check that it is not promoted.
     pub(super) async fn copy_scripts(&self, listed_keys: &BTreeSet<String>) -> Result<()> {
+        let generation = read_generation(&self.source.store).await?;
         let keys = list_scripts(&self.source.store).await?;
         let mut proven_keys = self.proven_scripts.lock().await;
         proven_keys.retain(|key| listed_keys.contains(key));
@@ -36,6 +45,13 @@ impl Backup {
                 proven_keys.insert(key);
             }
         }
-        delete_objects(&self.copy.store, listed_keys - &keys).await
+        // Only `SCRIPT FLUSH` deletes scripts. Without one, the source has lost them.
+        if let Some(generation) = generation
+            && read_generation(&self.copy.store).await?.as_ref() != Some(&generation)
+        {
+            delete_objects(&self.copy.store, listed_keys - &keys).await?;
+            store_object(&self.copy.store, SCRIPT_GENERATION_KEY, generation).await?;
+        }
+        Ok(())
     }
 }

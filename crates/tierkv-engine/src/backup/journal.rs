@@ -207,7 +207,11 @@ impl JournalQueues {
     }
 
     pub fn add_entry(&mut self, id: QueueId, entry: JournalEntry, clock_ms: u64) -> JournalWait {
-        let Some(queue) = self.queues.get_mut(&id) else { return JournalWait::Failed };
+        // The upload of a visible batch may have begun without this entry.
+        let is_open = |queue: &&mut Queue| entry.batch > queue.progress.get_visible_batch();
+        let Some(queue) = self.queues.get_mut(&id).filter(is_open) else {
+            return JournalWait::Failed;
+        };
         queue.advance(&mut self.published_bytes);
         if queue.unpublished.back().is_none_or(|changes| changes.last_batch < entry.batch) {
             queue.unpublished.push_back(Changes { last_batch: entry.batch, ..Changes::default() });

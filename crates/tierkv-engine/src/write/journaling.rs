@@ -52,14 +52,11 @@ impl Namespace {
         let wait = {
             let state = self.writer.state.lock();
             let batch = state.queue.get_last_batch();
-            match batch > self.progress.get_visible_batch() {
-                true => self.writer.journal_deletes(JournalEntry {
-                    batch,
-                    dropped_prefixes,
-                    ..JournalEntry::default()
-                }),
-                false => Some(JournalWait::Failed),
-            }
+            self.writer.journal_deletes(JournalEntry {
+                batch,
+                dropped_prefixes,
+                ..JournalEntry::default()
+            })
         };
         let Some(mut wait) = wait else { return Ok(()) };
         wait.wait_for_result().await;

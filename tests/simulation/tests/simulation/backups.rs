@@ -6,6 +6,7 @@ use futures::future::join;
 use send_wrapper::SendWrapper;
 use tierkv_admin::RestoreOptions;
 use tierkv_format::backup::{JOURNAL_PREFIX, PROGRESS_KEY};
+use tierkv_format::id::SCRIPT_PREFIX;
 use tierkv_simulation::backups::{
     PromotedNode, open_backup, promote_backup, run_drill, run_one_pass, start_backup,
 };
@@ -36,7 +37,11 @@ fn draw_parameters(seed: u64) -> Parameters {
     parameters.fault_kinds.retain(|kind| FaultKind::COMMON.contains(kind));
     let parameters =
         Parameters { clock_mode: ClockMode::Exact, has_expiry_clients: false, ..parameters };
-    if seed.is_multiple_of(4) { parameters.with_replicas() } else { parameters }
+    match seed % 4 {
+        0 => parameters.with_replicas(),
+        1 => parameters.with_merged_logs(),
+        _ => parameters,
+    }
 }
 
 #[test]
@@ -260,6 +265,23 @@ fn promotion_keeps_a_drop_and_the_later_rows_of_its_prefix() {
             ("GET other", create_text("1")),
         ];
         check_promotion(&world, &expected).await;
+    });
+}
+
+#[test]
+fn backup_deletes_a_script_after_script_flush_but_not_after_its_loss() {
+    let mut parameters = create_parameters(1);
+    parameters.node.server.allow_flush = true;
+    check_scenario(parameters, |world| async move {
+        let (mut client, _) = start_cluster(&world).await;
+        run_commands(&mut client, "SCRIPT FLUSH; SCRIPT LOAD return(1)").await;
+        run_one_pass(&world).await.unwrap();
+        world.backend.remove_object(&world.backend.list_keys(SCRIPT_PREFIX)[0]);
+        run_one_pass(&world).await.unwrap();
+        assert_eq!(world.backup_backend.list_keys(SCRIPT_PREFIX).len(), 1);
+        run_commands(&mut client, "SCRIPT FLUSH").await;
+        run_one_pass(&world).await.unwrap();
+        assert_eq!(world.backup_backend.list_keys(SCRIPT_PREFIX).len(), 0);
     });
 }
 
