@@ -49,6 +49,29 @@ pub fn execute_read(
     finish_reply(result, start, writer)
 }
 
+/// Returns whether the command deletes data, but adds no ledger entry if it finds none, as its repeat does.
+#[inline]
+fn may_remove_without_entry(id: CommandId) -> bool {
+    use CommandId::*;
+    matches!(
+        id,
+        ZRemRangeByLex
+            | ZPopMin
+            | ZPopMax
+            | ZMPop
+            | SPop
+            | SMove
+            | LPop
+            | RPop
+            | LMPop
+            | LMove
+            | RPopLPush
+            | Rename
+            | RenameNx
+            | DelIfEq
+    )
+}
+
 /// Executes a command of kind [`CommandKind::Read`] or [`CommandKind::Write`] and writes its
 /// reply. Returns false if the reply is an error, in which case `keyspace` is unchanged.
 pub fn execute(
@@ -57,6 +80,9 @@ pub fn execute(
     keyspace: &mut dyn Keyspace,
     writer: &mut ReplyWriter<'_>,
 ) -> bool {
+    if may_remove_without_entry(command.id) {
+        command.get_keys(arguments).for_each(|key| keyspace.record_removal_attempt(key));
+    }
     let now_ms = keyspace.get_time_ms();
     if command.kind == CommandKind::Read {
         let records: SmallVec<[_; 4]> = command

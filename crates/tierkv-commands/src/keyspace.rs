@@ -81,6 +81,9 @@ pub trait Keyspace {
     /// Tells the deletion ledger, if there is one, that the client deleted an absent key.
     fn record_key_deletion(&mut self, _key: &[u8]) {}
 
+    /// Tells a backup that the command may repeat a delete of data of the key, which the backup lacks.
+    fn record_removal_attempt(&mut self, _key: &[u8]) {}
+
     /// Called after `DEL` or `UNLINK` of the key, which `erase_prefixes` may turn into an `ERASE`.
     fn apply_erase_prefixes(&mut self, _key: &[u8]) {}
 

@@ -23,7 +23,7 @@ pub(super) struct Deletions<'a> {
     imported_write_count: usize,
     mirror_id: Option<u64>,
     source_error: Option<SourceError>,
-    /// The rows with a new entry, if the cluster has a backup (Z4).
+    /// The rows that a command deleted data of, or tried to, if the cluster has a backup (Z4).
     pub journaled_positions: BTreeSet<Position>,
 }
 
@@ -154,6 +154,14 @@ impl Writer {
 }
 
 impl Transaction<'_> {
+    /// Makes the reply wait until the backup, if there is one, has the resulting row of `key` (Z4).
+    #[inline]
+    pub fn journal_row(&mut self, key: Key<'_>) {
+        if self.deletions.ledger.has_backup() {
+            self.deletions.journaled_positions.insert(key.position);
+        }
+    }
+
     /// Returns false if the format has no ledger.
     fn add_entry(&mut self, key: Key<'_>, deletion: Deletion<'_>) -> bool {
         let Some(ledger_key) = self.deletions.ledger.get_recording_key() else { return false };
@@ -171,9 +179,7 @@ impl Transaction<'_> {
             position_hash,
             ..LedgerEntry::default()
         };
-        if ledger.has_backup() {
-            self.deletions.journaled_positions.insert(key.position);
-        }
+        self.journal_row(key);
         let entry_key = ledger_key.compute_entry_key(key, deletion);
         self.add_write(entry.to_record(entry_key.view()));
         if deletion == Deletion::Erase {

@@ -225,6 +225,13 @@ impl Writer {
             record_probe("engine.expiry_stored");
             transaction.add_write(self.create_filler_record(request.slot));
         }
+        // The journal orders its rows by their batches.
+        if is_journaled
+            && !transaction.has_writes()
+            && !is_bug_planted("empty_removal_is_not_journaled")
+        {
+            transaction.add_write(self.create_filler_record(request.slot));
+        }
         if let Some(request_id) = &request.request_id
             && (transaction.has_writes() || !is_bug_planted("no_failure_record"))
         {

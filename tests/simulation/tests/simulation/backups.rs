@@ -140,6 +140,48 @@ fn repeat_of_a_delete_that_a_former_owner_did_not_journal_waits_for_a_pass() {
 }
 
 #[test]
+fn repeat_of_a_removal_that_finds_nothing_journals_its_rows() {
+    const CASES: [(&str, &str); 9] = [
+        ("ZADD K 0 a", "ZREMRANGEBYLEX K - +"),
+        ("ZADD K 0 a", "ZPOPMIN K"),
+        ("ZADD K 0 a", "ZMPOP 1 K MAX"),
+        ("SADD K a", "SPOP K"),
+        ("SADD K a", "SMOVE K Kx a"),
+        ("RPUSH K a", "LPOP K"),
+        ("RPUSH K a", "LMOVE K Kx LEFT LEFT"),
+        ("SET K a", "DELIFEQ K a"),
+        ("SET K a", "RENAME K Kx"),
+    ];
+    check_rule("empty_removal_is_not_journaled", create_parameters(1), |world| async move {
+        let (mut client, _) = start_cluster(&world).await;
+        let format_command =
+            |command: &str, index: usize| command.replace(" K", &format!(" {{{index}}}"));
+        for (index, (write, _)) in CASES.iter().enumerate() {
+            run_commands(&mut client, &format_command(write, index)).await;
+        }
+        run_one_pass(&world).await.unwrap();
+        world.backup_backend.set_faults([Fault::Unavailable.into()]);
+        for (index, (_, removal)) in CASES.iter().enumerate() {
+            assert!(is_indeterminate(&mut client, &format_command(removal, index)).await);
+        }
+        world.kill_node(0);
+        world.backup_backend.clear_faults();
+        start_cluster(&world).await;
+        for (index, (_, removal)) in CASES.iter().enumerate() {
+            assert!(!is_indeterminate(&mut client, &format_command(removal, index)).await);
+        }
+        let mut node = check_promotion(&world, &[("GET {8}x", create_text("a"))]).await;
+        for (index, (_, removal)) in CASES.iter().enumerate() {
+            assert_eq!(
+                node.run_command(&format!("EXISTS {{{index}}}")).await,
+                Reply::Integer(0),
+                "{removal}"
+            );
+        }
+    });
+}
+
+#[test]
 fn pass_keeps_the_journal_of_later_deletes() {
     check_rule("backup_deletes_later_journal", create_parameters(1), |world| async move {
         let (mut client, _) = start_cluster(&world).await;

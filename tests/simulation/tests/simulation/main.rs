@@ -1,6 +1,8 @@
 //! A fixed set of seeds, the planted bugs, and directed scenarios.
 // Probes and planted bugs exist only with debug assertions.
 #![cfg(debug_assertions)]
+// Proving that a tool's future is `Send` follows its calls down to the store's requests.
+#![recursion_limit = "256"]
 
 mod abandoned_writes;
 mod backups;

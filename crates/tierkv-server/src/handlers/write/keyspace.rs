@@ -144,6 +144,10 @@ impl Keyspace for TransactionKeyspace<'_, '_> {
         self.transaction.record_key_deletion(self.hash_key(key));
     }
 
+    fn record_removal_attempt(&mut self, key: &[u8]) {
+        self.transaction.journal_row(self.hash_key(key));
+    }
+
     fn apply_erase_prefixes(&mut self, key: &[u8]) {
         self.transaction.apply_erase_prefixes(self.hash_key(key));
     }
