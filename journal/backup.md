@@ -56,6 +56,8 @@ Each pass uploads all unflushed rows again, so it copied 1.2 to 1.4 GiB for 1.1 
 
 - `Store::create` seemed usable to replace the fence: on other bytes it reports damage. But the CRC-64 of an object that ends with its own CRC-64 is a constant, so it proved the old fence equal to the new one, and a promoted backup still acknowledged the source's deletes. The simulation's first seed found it.
 - A ledger entry seemed to mark every delete. An independent drill showed that the repeat of an `INDETERMINATE` `LPOP` or `SMOVE` finds nothing, adds no entry, and was acknowledged without the journal. Such commands now always journal their rows, so with a backup each poll of an empty list costs a commit.
+- The journal took a transaction's ledger entries before their batch had numbered them. Every key read correctly after a promotion, so the tests passed; the drill found that such keys' receipts never completed, and that a later restore failed.
+- A repair that created an object again changed nothing after rot, because the stored ETag still matched. It now overwrites and downloads it.
 - A promoted bucket has used manifests and no registrations. Nodes took that for a restore that had lost `nodes/`, and kept erasure pending.
 - The first version deleted every script that the source lacked, so a bucket that was being destroyed could have emptied the backup's scripts. Now only a new `lua/generation` does.
 - The first benchmark showed 240 ms more for `SET` too. It wrote the keys that its earlier phase had deleted, and measured rule A8.

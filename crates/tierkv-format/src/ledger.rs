@@ -225,6 +225,13 @@ impl LedgerEntry {
         }))
     }
 
+    /// Returns `record` with `batch`, if it is a transaction's new entry, whose batch is `u64::MAX`.
+    #[inline]
+    pub fn assign_batch(record: RecordRef<'_>, batch: u64) -> Option<Record> {
+        let entry = Self::from_record(record).ok()?.filter(|entry| entry.batch == u64::MAX)?;
+        Some(Self { batch, ..entry }.to_record(record.get_key()))
+    }
+
     pub fn to_record(self, key: Key<'_>) -> Record {
         let (suffix, suffix_length) = match (self.receipt_ms, self.mirror_id) {
             (Some(receipt_ms), _) if self.position_hash.is_some() => (receipt_ms, 13),

@@ -18,7 +18,7 @@ use tierkv_runtime::instrument::is_bug_planted;
 use tierkv_store::{ListedName, Priority};
 use tierkv_tree::Tree;
 
-use super::objects::{copy_table, delete_objects};
+use super::objects::{delete_objects, download_table, store_object};
 use super::{Backup, BackupEnded, MAX_COPIED_BYTES};
 use crate::manifests::ManifestPair;
 
@@ -246,7 +246,8 @@ impl Backup {
     async fn copy_within_limit(&self, namespace: NamespaceId, object: ObjectInfo) -> Result<()> {
         let _permit =
             self.copy_permits.acquire_many(object.length.min(MAX_COPIED_BYTES) as u32).await?;
-        copy_table(&self.source.store, &self.copy.store, namespace, object).await?;
+        let (key, bytes) = download_table(&self.source.store, namespace, object).await?;
+        store_object(&self.copy.store, &key, bytes).await?;
         self.copied_bytes.fetch_add(object.length, Relaxed);
         Ok(())
     }

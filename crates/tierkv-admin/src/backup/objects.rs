@@ -50,20 +50,19 @@ pub(super) async fn store_object(store: &Store, key: &str, bytes: Bytes) -> Resu
     bail!("{MAX_ATTEMPT_COUNT} uploads of {key} were damaged")
 }
 
-/// Checks the download against `object`, and proves the upload.
-pub(super) async fn copy_table(
-    from: &Store,
-    to: &Store,
+/// Returns the key and the checked bytes of `object`.
+pub(super) async fn download_table(
+    store: &Store,
     namespace: NamespaceId,
     object: ObjectInfo,
-) -> Result<()> {
+) -> Result<(String, Bytes)> {
     let key = object.id.get_object_key(namespace, SegmentKind::Table);
     let verify = |download: &Object| object.is_intact(&download.bytes);
-    let from = from.with_object_length(object.length);
-    match from.get_verified_object(&key, Priority::Compaction, verify).await? {
-        Download::Intact(download) => store_object(to, &key, download.bytes).await,
-        Download::Invalid(_) => bail!("{}{key} is corrupt", from.get_location()),
-        Download::NotFound => bail!("{}{key} is missing", from.get_location()),
+    let store = store.with_object_length(object.length);
+    match store.get_verified_object(&key, Priority::Compaction, verify).await? {
+        Download::Intact(download) => Ok((key, download.bytes)),
+        Download::Invalid(_) => bail!("{}{key} is corrupt", store.get_location()),
+        Download::NotFound => bail!("{}{key} is missing", store.get_location()),
     }
 }
 

@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 use anyhow::{Result, bail, ensure};
 use tierkv_engine::read_head;
 use tierkv_format::{NamespaceId, ObjectInfo, SegmentKind};
+use tierkv_store::{Condition, Priority, StoreError};
 use tierkv_tree::Tree;
 
-use super::objects::{copy_table, retry_step};
+use super::objects::{download_table, retry_step};
 use crate::{Admin, Finding, ObjectKind, Problem};
 
 const MAX_ROUND_COUNT: usize = 4;
@@ -29,6 +30,22 @@ impl Admin {
         let get_entry =
             |object: ObjectInfo| (object.id.get_object_key(namespace, SegmentKind::Table), object);
         Ok(tree.list_read_objects().map(get_entry).collect())
+    }
+
+    /// Rot leaves an object's ETag and CRC unchanged, so only a download proves the result.
+    async fn restore_table(
+        &self,
+        copy: &Self,
+        namespace: NamespaceId,
+        object: ObjectInfo,
+    ) -> Result<()> {
+        let (key, bytes) = download_table(&copy.store, namespace, object).await?;
+        let condition = match self.store.get_etag(&key, Priority::Compaction).await {
+            Err(StoreError::NotFound { .. }) => Condition::IfAbsent,
+            etag => Condition::IfMatch(etag?),
+        };
+        self.store.put_once(&key, bytes, condition).await;
+        download_table(&self.store, namespace, object).await.map(drop)
     }
 
     /// Verifies `namespaces`, or all if it is empty. Nodes may run meanwhile: an object that they have
@@ -64,8 +81,7 @@ impl Admin {
                         continue;
                     };
                     if is_applied {
-                        retry_step(|| copy_table(&copy.store, &self.store, namespace, *object))
-                            .await?;
+                        retry_step(|| self.restore_table(copy, namespace, *object)).await?;
                     }
                     summary.object_count += 1;
                 }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use tierkv_format::backup::{JournalRecord, JournalSection};
+use tierkv_format::ledger::LedgerEntry;
 use tierkv_format::{DroppedPrefix, NamespaceId, OwnedKey, Record};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_runtime::yield_if_due;
@@ -222,6 +223,9 @@ impl JournalQueues {
         changes.clearing_batch =
             changes.clearing_batch.or(entry.is_clearing.then_some(entry.batch));
         for record in entry.records {
+            let numbered = LedgerEntry::assign_batch(record.view(), entry.batch);
+            let record =
+                numbered.filter(|_| !is_bug_planted("journal_omits_entry_batch")).unwrap_or(record);
             changes.add_record(record.get_key().to_owned_key(), entry.batch, record);
         }
         queue.last_batch = entry.batch;

@@ -303,12 +303,8 @@ impl Batch {
             }
             Content::Patched(record, patch) => OwnedRow::from_patched_record(record, &patch),
         };
-        let record = row.get_record();
-        if let Ok(Some(entry @ LedgerEntry { batch: u64::MAX, .. })) =
-            LedgerEntry::from_record(record)
-        {
-            let entry = LedgerEntry { batch: self.number, ..entry };
-            row = OwnedRow::from_record(entry.to_record(record.get_key()).view());
+        if let Some(entry) = LedgerEntry::assign_batch(row.get_record(), self.number) {
+            row = OwnedRow::from_record(entry.view());
         }
         row.set_label(self.entries.len());
         index.update(|index| self.set_entry(index.write(row, self.number)))

@@ -17,7 +17,7 @@ use tierkv_simulation::parameters::{ClockMode, Parameters};
 use tierkv_simulation::resp::Reply;
 use tierkv_simulation::run_scenario;
 use tierkv_simulation::world::World;
-use tierkv_store::{Fault, FaultRule, Method};
+use tierkv_store::{Fault, FaultRule, MemoryBackend, Method};
 use tokio::time::{sleep, timeout};
 
 use crate::snapshots::{run_commands, start_cluster, write_filler};
@@ -178,6 +178,52 @@ fn repeat_of_a_removal_that_finds_nothing_journals_its_rows() {
                 "{removal}"
             );
         }
+    });
+}
+
+#[test]
+fn receipt_of_a_key_with_journaled_deletes_completes_after_a_promotion() {
+    let mut parameters = create_parameters(1);
+    parameters.node.engine.default_settings.erasure_deadline = 10 * SECOND;
+    check_rule("journal_omits_entry_batch", parameters, |world| async move {
+        let (mut client, _) = start_cluster(&world).await;
+        run_commands(&mut client, "HSET key a 1 b 1").await;
+        run_one_pass(&world).await.unwrap();
+        let Reply::Text(receipt) =
+            run_commands(&mut client, "HDEL key a; DEL key; ERASE key").await
+        else {
+            panic!("ERASE returned no receipt");
+        };
+        let mut node = check_promotion(&world, &[]).await;
+        let admin = open_backup(&world).await.unwrap();
+        let destroyed = MemoryBackend::new(0).create_store(&world.env);
+        admin.forget_copy(&admin.cluster_record.former_stores[0], &destroyed).await.unwrap();
+        sleep(40 * SECOND).await;
+        assert_eq!(
+            node.run_command(&format!("ERASURE key {receipt}")).await,
+            create_text("complete")
+        );
+    });
+}
+
+#[test]
+fn repair_from_the_backup_replaces_a_rotted_object() {
+    check_scenario(create_churn_parameters(1), |world| async move {
+        let (mut client, tool) = start_cluster(&world).await;
+        write_filler(&mut client).await;
+        run_one_pass(&world).await.unwrap();
+        world.shut_down_node(0).await;
+        run_one_pass(&world).await.unwrap();
+        world.monitor.disable();
+        world.backend.corrupt_object(&world.backup_backend.list_keys("/table/")[0], 20);
+        let copy = open_backup(&world).await.unwrap();
+        let summary =
+            SendWrapper::new(tool.admin.repair_from_backup(&copy, &[], true)).await.unwrap();
+        assert_eq!(summary.object_count, 1);
+        assert_eq!(
+            SendWrapper::new(tool.admin.verify(&[])).await.unwrap().count_damaged_objects(),
+            0
+        );
     });
 }
 
