@@ -231,6 +231,14 @@ impl Admin {
         Ok(changes)
     }
 
+    /// Fails if a promotion of this backup would find an unreadable journal object.
+    pub async fn verify_journal(&self) -> Result<()> {
+        let keys = list_journal(&self.store).await?;
+        let reads = keys.iter().map(|key| retry_step(move || self.read_journal_object(key)));
+        let reads = stream::iter(reads).buffer_unordered(CONCURRENT_REQUEST_COUNT);
+        reads.try_for_each(|_| std::future::ready(Ok(()))).await
+    }
+
     async fn read_journal_object(&self, key: &str) -> Result<Option<Journal>> {
         let journal = read_object(&self.store, key).await;
         let journal =

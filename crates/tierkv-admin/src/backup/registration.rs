@@ -3,7 +3,6 @@
 use anyhow::{Context, Result, bail, ensure};
 use tierkv_engine::{EngineError, read_cluster_record, update_cluster_record};
 use tierkv_format::backup::{BackupFence, BackupLocation, FENCE_KEY};
-use tierkv_format::id::list_segment_prefixes;
 use tierkv_format::{ClusterRecord, Feature};
 use tierkv_store::{Store, StoreError};
 
@@ -12,14 +11,18 @@ use super::objects::{delete_journal, replace_object, retry_step};
 use crate::Admin;
 use crate::cluster_record::{recover_record, store_record_copies};
 
-/// Returns whether `store` has an object of any namespace.
+/// Returns whether `store` has a manifest, log or table of any namespace or stream.
 async fn has_namespaces(store: &Store) -> Result<bool, StoreError> {
-    for prefix in list_segment_prefixes(0).chain(["n0".into()]) {
-        if !store.list_page(&prefix, None).await?.entries.is_empty() {
-            return Ok(true);
+    let is_data = |key: &str| matches!(key.split('/').nth(1), Some("manifest" | "log" | "table"));
+    let mut token = None;
+    loop {
+        let page = store.list_page("", token.as_deref()).await?;
+        let has_data = page.entries.iter().any(|entry| is_data(&entry.key));
+        if has_data || page.next_token.is_none() {
+            return Ok(has_data);
         }
+        token = page.next_token;
     }
-    Ok(false)
 }
 
 /// Returns the record that the backup of `record` has. `source` is the location of `record`.

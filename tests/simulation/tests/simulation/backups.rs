@@ -196,7 +196,11 @@ fn receipt_of_a_key_with_journaled_deletes_completes_after_a_promotion() {
         };
         let mut node = check_promotion(&world, &[]).await;
         let admin = open_backup(&world).await.unwrap();
-        let destroyed = MemoryBackend::new(0).create_store(&world.env);
+        let former = MemoryBackend::new(0);
+        let destroyed = former.create_store(&world.env);
+        former.write_object("w1/log/1", "an interrupted deletion left this");
+        admin.forget_copy(&admin.cluster_record.former_stores[0], &destroyed).await.unwrap_err();
+        former.remove_object("w1/log/1");
         admin.forget_copy(&admin.cluster_record.former_stores[0], &destroyed).await.unwrap();
         sleep(40 * SECOND).await;
         assert_eq!(
@@ -462,6 +466,7 @@ fn damage_of_either_bucket_is_an_error_and_replaces_no_intact_copy() {
         let journal_key = &world.backup_backend.list_keys(JOURNAL_PREFIX)[0];
         world.backup_backend.corrupt_object(journal_key, 20);
         assert!(format!("{:#}", promote_backup(&world).await.unwrap_err()).contains(journal_key));
+        SendWrapper::new(admin.verify_journal()).await.unwrap_err();
         world.backup_backend.remove_object(journal_key);
         check_promotion(&world, &[("GET key", create_text("1"))]).await;
     });
