@@ -77,7 +77,7 @@ def main() -> None:
     ):
         cluster.start_stand_in(cpus=select_cpus(12, 6))
         target.start_stand_in(cpus=select_cpus(18, 4))
-        cluster.initialize_store(12 * options.nodes, "--unstable-features")
+        cluster.initialize_store(12 * options.nodes)
         for index in cluster.indexes:
             cpus = select_cpus(index * THREAD_COUNT, THREAD_COUNT)
             sizes = {"memory_limit": "8GiB", "disk_cache": "1GiB"}

@@ -56,9 +56,10 @@ impl Feature {
         Self::ReplicaFeed,
         Self::PrefixDrops,
         Self::ReplicaReads,
+        Self::Backup,
     ];
     /// The features that this release reads, but that only tests enable.
-    pub const UNSTABLE: &[Self] = &[Self::Backup];
+    pub const UNSTABLE: &[Self] = &[];
 }
 
 /// The empty set is format version 1, and any other set is version 2.
