@@ -13,9 +13,11 @@ use tokio::time::sleep;
 use super::Change;
 use crate::engine::Engine;
 use crate::error::EngineError;
+use crate::manifest::read_head;
 use crate::namespace::Namespace;
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+const SUCCESSOR_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What an owner may have shown to a client, as far as one witness knows. In a later mark, no field is lower.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,6 +49,7 @@ pub(crate) struct TermState {
     marked_clock_ms: u64,
     marked_horizon: Horizon,
     has_clock_task: bool,
+    has_successor_task: bool,
     /// The latest one that a quorum has confirmed.
     held_mark: Mark,
 }
@@ -93,7 +96,7 @@ impl Namespace {
     }
 
     /// Returns whether the term has ended (Q7). It has a short timeout.
-    pub async fn try_end_term(&self) -> bool {
+    pub async fn try_end_term(self: &Arc<Self>) -> bool {
         let term = {
             let mut state = self.term_state.lock();
             state.is_ending = state.term.is_some();
@@ -109,10 +112,35 @@ impl Namespace {
             record_probe("engine.term_ended");
             state.is_ending = false;
         }
+        let needs_task = !has_ended && !std::mem::replace(&mut state.has_successor_task, true);
+        drop(state);
+        if needs_task && !is_bug_planted("blocked_owner_misses_successor") {
+            self.spawn_task(TaskClass::Control, self.clone().watch_for_successor());
+        }
         has_ended
     }
 
-    pub(super) async fn end_term(&self) {
+    /// An owner that cannot end its term starts no swap, so no failed swap would fence it.
+    async fn watch_for_successor(self: Arc<Self>) {
+        loop {
+            sleep(SUCCESSOR_CHECK_INTERVAL).await;
+            {
+                let mut state = self.term_state.lock();
+                state.has_successor_task = state.is_ending;
+                if !state.is_ending {
+                    return;
+                }
+            }
+            // A claim alone, which is in one object, must not end the owner's reads.
+            let head = read_head(&self.engine.store, self.id).await;
+            let earlier_manifest = head.ok().and_then(|head| head.other.manifest);
+            if earlier_manifest.is_some_and(|manifest| manifest.epoch > self.epoch) {
+                return self.fence();
+            }
+        }
+    }
+
+    pub(super) async fn end_term(self: &Arc<Self>) {
         while !self.try_end_term().await {
             sleep(RETRY_DELAY).await;
         }

@@ -300,3 +300,20 @@ fn owner_commits_without_a_replica_and_one_other_witness() {
     }
     check_rule("replica_counts_its_own_mark", create_parameters(4).with_replicas(), run);
 }
+
+/// The write's mark stays unconfirmed, so the owner starts no further swap.
+#[test]
+fn isolated_owner_that_cannot_end_its_term_stops_for_its_successor() {
+    async fn run(world: Arc<World>) {
+        let (mut stage, _) = start_term(&world).await;
+        let process = world.get_process(stage.owner);
+        let namespace = process.get_node().unwrap().cluster.list_owned_namespaces().remove(0);
+        stage.isolate_owner();
+        stage.client.timeout = SECOND / 5;
+        stage.write_at(stage.owner).await;
+        assert!(stage.wait_for_successor().await.is_some());
+        sleep(3 * SECOND).await;
+        assert!(!namespace.is_serving());
+    }
+    check_rule("blocked_owner_misses_successor", create_parameters(4).with_replicas(), run);
+}
