@@ -10,9 +10,11 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
+use smallvec::SmallVec;
 use tierkv_format::NamespaceId;
 use tierkv_runtime::{Task, TaskClass};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Notify, SetOnce};
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
 use super::pacing::RoundTripEstimate;
@@ -86,27 +88,52 @@ struct Round {
     start_time: Instant,
     asked: u8,
     confirmed: u8,
-    /// Dropping it reports a failure.
-    success: oneshot::Sender<()>,
+    /// Whether the round succeeded. All batches that joined it share this.
+    result: Arc<SetOnce<bool>>,
+}
+
+impl Drop for Round {
+    fn drop(&mut self) {
+        let _ = self.result.set(self.plan.is_quorum(self.confirmed));
+    }
+}
+
+impl Round {
+    /// Adds those of `entries` that it lacks, unless they exceed one datagram.
+    fn try_extend(&mut self, entries: impl Iterator<Item = ConfirmEntry>) -> bool {
+        let old_count = self.entries.len();
+        for entry in entries {
+            if !self.entries[..old_count].contains(&entry) {
+                self.entries.push(entry);
+            }
+        }
+        let has_capacity = self.entries.len() <= MAX_ROUND_NAMESPACES;
+        if !has_capacity {
+            self.entries.truncate(old_count);
+        }
+        has_capacity
+    }
+}
+
+/// The rounds that have asked no other process yet, so that later reads may join them (F1).
+#[derive(Default)]
+struct RoundQueue {
+    /// The limits of the client connections bound it.
+    rounds: Mutex<Vec<Round>>,
+    round_added: Notify,
 }
 
 /// The entry rounds of one worker thread.
 pub(crate) struct EntryRounds {
-    /// The limits of the client connections bound this channel.
-    rounds: mpsc::UnboundedSender<Round>,
+    queue: Arc<RoundQueue>,
     _task: Task<()>,
 }
 
 impl EntryRounds {
     pub fn start(ownership: &Arc<Ownership>) -> Self {
-        let (rounds, receiver) = mpsc::unbounded_channel();
-        Self {
-            rounds,
-            _task: ownership
-                .node
-                .env
-                .spawn(TaskClass::Current, run_rounds(ownership.clone(), receiver)),
-        }
+        let queue = Arc::<RoundQueue>::default();
+        let task = run_rounds(ownership.clone(), queue.clone());
+        Self { queue, _task: ownership.node.env.spawn(TaskClass::Current, task) }
     }
 
     /// Starts a round now. It yields whether a quorum knows no epoch above any of `epochs`.
@@ -118,39 +145,44 @@ impl EntryRounds {
     ) -> impl Future<Output = bool> + use<> {
         let is_local = |witness: &Arc<Member>| witness.process_id == ownership.node.process_id;
         let asked = plan.witnesses.iter().position(is_local).map_or(0, |index| 1 << index);
-        let mut results = Vec::new();
+        let mut results = SmallVec::<[_; 1]>::new();
         for epochs in epochs.chunks(MAX_ROUND_NAMESPACES) {
-            let create_entry = |&(namespace, epoch): &(NamespaceId, u64)| ConfirmEntry {
+            let entries = epochs.iter().map(|&(namespace, epoch)| ConfirmEntry {
                 namespace: namespace.into(),
                 epoch,
                 ..ConfirmEntry::default()
+            });
+            let has_own_vote = asked != 0 && {
+                let request = Confirm { entries: entries.clone().collect(), ..Confirm::default() };
+                is_confirmed(&ownership.vote_on_round(&request).verdicts)
             };
-            let request = Confirm {
-                entries: epochs.iter().map(create_entry).collect(),
-                ..Confirm::default()
-            };
-            let has_own_vote =
-                asked != 0 && is_confirmed(&ownership.vote_on_round(&request).verdicts);
             let confirmed = if has_own_vote { asked } else { 0 };
-            if !plan.is_quorum(confirmed) {
-                let ((success, result), start_time) = (oneshot::channel(), Instant::now());
-                let (plan, entries) = (plan.clone(), request.entries);
-                let _ = self.rounds.send(Round {
-                    plan,
-                    entries,
-                    start_time,
-                    asked,
-                    confirmed,
-                    success,
-                });
-                results.push(result);
+            if plan.is_quorum(confirmed) {
+                continue;
+            }
+            let mut rounds = self.queue.rounds.lock();
+            let is_joinable =
+                |round: &&mut Round| Arc::ptr_eq(&round.plan, plan) && round.confirmed == confirmed;
+            if let Some(round) = rounds.iter_mut().rfind(is_joinable)
+                && round.try_extend(entries.clone())
+            {
+                results.push(round.result.clone());
+                continue;
+            }
+            let (plan, entries, start_time) = (plan.clone(), entries.collect(), Instant::now());
+            let round =
+                Round { plan, entries, start_time, asked, confirmed, result: Arc::default() };
+            results.push(round.result.clone());
+            rounds.push(round);
+            if rounds.len() == 1 {
+                self.queue.round_added.notify_one();
             }
         }
         // A successor takes a recorded stop as this process's revocation.
         let can_vote = asked == 0 || !ownership.membership.is_stopped();
         async move {
             for result in results {
-                if result.await.is_err() {
+                if !*result.wait().await {
                     return false;
                 }
             }
@@ -191,26 +223,24 @@ struct RoundDriver {
     round_trip: RoundTripEstimate,
 }
 
-async fn run_rounds(ownership: Arc<Ownership>, mut receiver: mpsc::UnboundedReceiver<Round>) {
+async fn run_rounds(ownership: Arc<Ownership>, queue: Arc<RoundQueue>) {
     let mut driver = loop {
-        // Without a socket a round fails, and the next one tries again.
-        let Some(round) = receiver.recv().await else { return };
-        if let Ok(socket) = ownership.transport.get_network().open_socket() {
-            let mut driver = RoundDriver::new(ownership, socket);
-            driver.add_round(round);
-            break driver;
+        queue.round_added.notified().await;
+        match ownership.transport.get_network().open_socket() {
+            Ok(socket) => break RoundDriver::new(ownership, socket),
+            // These rounds fail, and the next one tries again.
+            Err(_) => queue.rounds.lock().clear(),
         }
     };
     let (socket, mut buffer, mut timer) =
         (driver.socket.clone(), [0; MAX_DATAGRAM_BYTES], interval(TIMER_PERIOD));
     timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
-        if receiver.is_empty() {
-            driver.send_queries();
-        }
+        queue.rounds.lock().drain(..).for_each(|round| driver.add_round(round));
+        driver.send_queries();
         tokio::select! {
             biased;
-            Some(round) = receiver.recv() => driver.add_round(round),
+            () = queue.round_added.notified() => {}
             (length, address) = poll_fn(|context| socket.poll_receive(context, &mut buffer)) => {
                 driver.handle_datagram(address, &buffer[..length]);
             }
@@ -239,7 +269,8 @@ impl RoundDriver {
     /// Asks the smallest quorum. It prefers witnesses that have missed no recent round, then this zone.
     fn add_round(&mut self, round: Round) {
         let (plan, mut quorum) = (&round.plan, round.confirmed);
-        let mut candidates: Vec<_> = plan.witnesses.iter().enumerate().collect();
+        let mut candidates: SmallVec<[_; u8::BITS as usize]> =
+            plan.witnesses.iter().enumerate().collect();
         candidates.sort_by_key(|(_, witness)| {
             (self.missed_rounds.get(&witness.key), witness.zone != self.ownership.node.config.zone)
         });
@@ -317,7 +348,7 @@ impl RoundDriver {
             } else if let Some(round) = self.rounds.get_mut(&number) {
                 round.confirmed |= bit;
                 if round.plan.is_quorum(round.confirmed) {
-                    let _ = self.rounds.remove(&number)?.success.send(());
+                    self.rounds.remove(&number);
                 }
             }
         }

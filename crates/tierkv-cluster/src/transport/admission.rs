@@ -23,7 +23,10 @@ struct ReplayWindow(VecDeque<u64>);
 impl ReplayWindow {
     /// Returns whether `sequence` is certainly new.
     fn insert(&mut self, sequence: u64) -> bool {
-        let Err(mut index) = self.0.binary_search(&sequence) else { return false };
+        let is_newest = self.0.back() < Some(&sequence);
+        let search_result =
+            if is_newest { Err(self.0.len()) } else { self.0.binary_search(&sequence) };
+        let Err(mut index) = search_result else { return false };
         if self.0.len() == WINDOW_LENGTH {
             if index == 0 {
                 return false;
