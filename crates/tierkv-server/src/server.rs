@@ -172,6 +172,7 @@ impl Server {
         let driver = drive_links(&links, &buffer_pool);
         let worker = Arc::new_cyclic(|worker| Worker {
             links: Mutex::new(links),
+            spare_stream: Mutex::default(),
             _link_listener: self.env.spawn(
                 TaskClass::Current,
                 join(accept_links(worker.clone(), network), driver).map(drop),

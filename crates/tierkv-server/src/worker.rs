@@ -1,6 +1,6 @@
 //! The state that the connections of one thread share, and the asynchronous steps of their commands.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -15,7 +15,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::buffer_pool::BufferPool;
 use crate::connection::{
     CachedLink, Commit, Connection, HedgePolicy, PlainTransport, PollMonitor, ReadScheduler,
-    ThroughputWindow, Transport, WriteScheduler,
+    SpareStream, ThroughputWindow, Transport, WriteScheduler,
 };
 use crate::failure::{Failure, Redirect};
 use crate::handlers::ReplicaRounds;
@@ -54,6 +54,8 @@ pub struct Worker {
     pub(crate) links: Mutex<LinkTable>,
     pub(crate) hedge_policy: Mutex<HedgePolicy>,
     pub(crate) replica_rounds: ReplicaRounds,
+    /// The executors own it, because it refers to this worker.
+    pub(crate) spare_stream: Mutex<Weak<SpareStream>>,
     pub(crate) _link_listener: Task<()>,
 }
 

@@ -11,11 +11,10 @@ use bytes::BytesMut;
 use parking_lot::Mutex;
 use slab::Slab;
 use tierkv_cluster::PeerStream;
-use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::{Interval, MissedTickBehavior};
 use tokio_rustls::rustls::Connection;
 
-use super::encrypted_stream::EncryptedStream;
+use super::encrypted_stream::{EncryptedStream, LinkStream};
 use super::inbound::InboundEnd;
 use super::outbound_end::OutboundEnd;
 use super::table::LinkTable;
@@ -29,7 +28,7 @@ const SEND_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The I/O backend of a [`LinkDriver`].
 pub(crate) trait LinkBackend {
-    type Stream: AsyncRead + AsyncWrite + Unpin;
+    type Stream: LinkStream;
 
     /// Takes over `stream` after its handshake.
     fn register_stream(&self, stream: PeerStream) -> io::Result<Self::Stream>;
@@ -128,7 +127,7 @@ struct DrivenLink<S> {
     stall_duration: Duration,
 }
 
-impl<S: AsyncRead + AsyncWrite + Unpin> DrivenLink<S> {
+impl<S: LinkStream> DrivenLink<S> {
     fn exchange_frames(&mut self) -> io::Result<()> {
         self.link_waker.is_scheduled.swap(false, Ordering::AcqRel);
         let context = &mut Context::from_waker(&self.waker);

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use bytes::BytesMut;
+use tierkv_cluster::PeerStream;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio_rustls::rustls::Connection;
 
@@ -17,6 +18,13 @@ const MAX_RECEIVE_BYTES: usize = 128 << 10;
 const MAX_SEND_BYTES: usize = 120 << 10;
 /// Exceeds the headers and tags of the records of one send.
 const RECORD_OVERHEAD_BYTES: usize = 256;
+
+pub(crate) trait LinkStream: AsyncRead + AsyncWrite + Unpin {
+    /// Takes all of `buffer` for sending, without a copy, or leaves it unchanged.
+    fn offer_buffer(&mut self, _buffer: &mut Vec<u8>) {}
+}
+
+impl LinkStream for PeerStream {}
 
 pub(super) struct EncryptedStream<S> {
     stream: S,
@@ -43,7 +51,7 @@ impl<S: AsyncRead + Unpin> io::Read for PollReader<'_, '_, S> {
     }
 }
 
-impl<S: AsyncRead + AsyncWrite + Unpin> EncryptedStream<S> {
+impl<S: LinkStream> EncryptedStream<S> {
     pub fn new(stream: S, mut session: Connection, buffer_pool: Arc<BufferPool>) -> Self {
         session.set_buffer_limit(None);
         let (input, plaintext, encrypted_bytes, ciphertext, has_progress) = Default::default();
@@ -115,6 +123,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> EncryptedStream<S> {
                 return Ok(());
             }
             self.encrypt_output()?;
+            self.stream.offer_buffer(&mut self.ciphertext);
         }
     }
 

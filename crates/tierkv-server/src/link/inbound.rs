@@ -10,13 +10,13 @@ use parking_lot::Mutex;
 use tierkv_cluster::{Incarnation, LinkIdentity, Network, PeerStream};
 use tierkv_runtime::TaskClass;
 use tierkv_runtime::instrument::record_probe;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+use tokio::io::AsyncReadExt;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::clock::{ClockOffset, read_clock};
 use super::driver::{CHECK_INTERVAL, EstablishedLink, LinkEnd, LinkWaker};
-use super::encrypted_stream::EncryptedStream;
+use super::encrypted_stream::{EncryptedStream, LinkStream};
 use super::framing::{FrameQueue, RequestTrailer, ResponseTrailer, take_frame};
 use super::handshake::{HANDSHAKE_TIMEOUT, authenticate_link, confirm_link};
 use super::{LinkFence, LinkVersion};
@@ -187,7 +187,7 @@ async fn establish_link(worker: Arc<Worker>, mut stream: PeerStream) -> io::Resu
 impl InboundEnd {
     pub fn exchange_frames(
         &mut self,
-        stream: &mut EncryptedStream<impl AsyncRead + AsyncWrite + Unpin>,
+        stream: &mut EncryptedStream<impl LinkStream>,
         context: &mut Context<'_>,
     ) -> io::Result<()> {
         self.registration.link.state.lock().is_polled = true;

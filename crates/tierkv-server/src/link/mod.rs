@@ -27,6 +27,7 @@ use tierkv_format::NamespaceId;
 
 pub(crate) use self::clock::{ClockOffset, decode_time, encode_time};
 pub(crate) use self::driver::{LinkBackend, LinkDriver, PlainBackend};
+pub(crate) use self::encrypted_stream::LinkStream;
 pub(crate) use self::inbound::{InboundLink, InboundRequest, RequestHandler, accept_links};
 pub(crate) use self::mailbox::{LinkError, LinkEvent, Mailbox, ResponseSink};
 pub(crate) use self::message::{

@@ -7,12 +7,11 @@ use std::time::Duration;
 
 use tierkv_cluster::LinkPeer;
 use tierkv_runtime::instrument::record_probe;
-use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::{Instant, timeout_at};
 
 use super::clock::read_clock;
 use super::driver::{CHECK_INTERVAL, EstablishedLink, LinkEnd};
-use super::encrypted_stream::EncryptedStream;
+use super::encrypted_stream::{EncryptedStream, LinkStream};
 use super::framing::take_frame;
 use super::handshake::connect_link;
 use super::inbound::IDLE_HEARTBEAT_INTERVAL;
@@ -86,7 +85,7 @@ impl OutboundEnd {
 
     pub fn exchange_frames(
         &mut self,
-        stream: &mut EncryptedStream<impl AsyncRead + AsyncWrite + Unpin>,
+        stream: &mut EncryptedStream<impl LinkStream>,
         context: &mut Context<'_>,
     ) -> io::Result<()> {
         let result = stream.receive_input(context);

@@ -12,7 +12,15 @@ use tokio_util::either::Either;
 
 use super::driver::SocketDriver;
 use super::socket_stream::SocketStream;
-use crate::link::LinkBackend;
+use crate::link::{LinkBackend, LinkStream};
+
+impl LinkStream for Either<SocketStream, PeerStream> {
+    fn offer_buffer(&mut self, buffer: &mut Vec<u8>) {
+        if let Self::Left(stream) = self {
+            stream.try_send_buffer(buffer);
+        }
+    }
+}
 
 impl LinkBackend for Rc<RefCell<SocketDriver>> {
     /// The streams of an in-memory network have no socket.

@@ -37,6 +37,19 @@ impl SocketStream {
         let index = driver.borrow_mut().add_socket(stream)?;
         Ok(Self { driver, index, records: None, has_sent_record_type: Cell::new(false) })
     }
+
+    /// Takes all of `buffer` for sending, without a copy, unless it returns false.
+    #[inline]
+    pub fn try_send_buffer(&self, buffer: &mut Vec<u8>) -> bool {
+        let mut driver = self.driver.borrow_mut();
+        let socket = &driver.sockets[self.index];
+        let is_sent =
+            buffer.len() <= MAX_SEND_BYTES && !socket.is_sending() && socket.check_error().is_ok();
+        if is_sent {
+            driver.send_buffer(self.index, std::mem::take(buffer));
+        }
+        is_sent
+    }
 }
 
 impl Drop for SocketStream {
@@ -130,17 +143,7 @@ impl<S: SocketLayer> Transport for SocketTransport<S> {
 
     #[inline]
     fn try_send_buffer(&self, buffer: &mut Vec<u8>) -> bool {
-        let SocketStream { driver, index, .. } = self.0.get_socket();
-        let mut driver = driver.borrow_mut();
-        let socket = &driver.sockets[*index];
-        let is_sent = S::IS_PLAIN
-            && buffer.len() <= MAX_SEND_BYTES
-            && !socket.is_sending()
-            && socket.check_error().is_ok();
-        if is_sent {
-            driver.send_buffer(*index, std::mem::take(buffer));
-        }
-        is_sent
+        S::IS_PLAIN && self.0.get_socket().try_send_buffer(buffer)
     }
 
     #[inline]

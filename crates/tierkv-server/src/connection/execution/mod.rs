@@ -49,15 +49,13 @@ struct WokenStreams {
     task: AtomicWaker,
 }
 
-struct StreamWaker {
-    key: Mutex<StreamKey>,
-    woken: Arc<WokenStreams>,
-}
+struct StreamWaker(Mutex<(StreamKey, Arc<WokenStreams>)>);
 
 impl Wake for StreamWaker {
     fn wake(self: Arc<Self>) {
-        self.woken.keys.lock().push(*self.key.lock());
-        self.woken.task.wake();
+        let (key, woken) = &*self.0.lock();
+        woken.keys.lock().push(*key);
+        woken.task.wake();
     }
 }
 
@@ -69,12 +67,15 @@ struct Origin {
     watches: Arc<Mutex<LinkWatches>>,
 }
 
+/// The latest stream that has ended on a thread. The next one reuses it while it is in the CPU's caches.
+#[derive(Default)]
+pub(crate) struct SpareStream(Mutex<Option<Box<Stream>>>);
+
 pub(super) struct Executor {
     origin: Origin,
     /// Those with unfinished commands. It is never iterated, so its seed does not affect a simulation.
     streams: HashMap<StreamKey, Box<Stream>>,
-    /// The latest stream that has ended. The next one reuses its buffers.
-    spare_stream: Option<Box<Stream>>,
+    spare_stream: Arc<SpareStream>,
     woken: Arc<WokenStreams>,
 }
 
@@ -85,7 +86,9 @@ impl Executor {
         fence: LinkFence,
         watches: Arc<Mutex<LinkWatches>>,
     ) -> Self {
-        let (streams, spare_stream, woken) = Default::default();
+        let (streams, woken) = Default::default();
+        let spare_stream = worker.spare_stream.lock().upgrade().unwrap_or_default();
+        *worker.spare_stream.lock() = Arc::downgrade(&spare_stream);
         Self {
             origin: Origin { worker, peer_address, fence, watches },
             streams,
@@ -114,8 +117,8 @@ impl Executor {
         let key = (header.client_id, header.stream_number);
         let mut stream = self.streams.remove(&key).unwrap_or_else(|| {
             let create_stream = || Stream::new(&self.origin.worker, self.woken.clone());
-            let mut stream = self.spare_stream.take().unwrap_or_else(create_stream);
-            stream.assign_key(key);
+            let mut stream = self.spare_stream.0.lock().take().unwrap_or_else(create_stream);
+            stream.assign_key(key, self.woken.clone());
             stream
         });
         let descriptor_bytes = input.len().saturating_sub(header.request_bytes as usize);
@@ -145,7 +148,7 @@ impl Executor {
         responder: &mut impl Responder,
     ) {
         if stream.poll_commands(&self.origin, responder).is_ready() {
-            self.spare_stream = Some(stream).filter(|stream| stream.is_reusable());
+            *self.spare_stream.0.lock() = Some(stream).filter(|stream| stream.is_reusable());
         } else {
             self.streams.insert(key, stream);
         }

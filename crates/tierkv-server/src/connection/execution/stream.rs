@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tierkv_cluster::RoundTicket;
 use tierkv_format::SLOT_COUNT;
 use tierkv_runtime::Reservation;
@@ -107,15 +108,15 @@ impl Stream {
             flow_control: FlowControl::new(worker.clone()),
             load_window: LoadWindow::default(),
             timer: None,
-            waker_state: Arc::new(StreamWaker { key: Default::default(), woken }),
+            waker_state: Arc::new(StreamWaker(Mutex::new((StreamKey::default(), woken)))),
             reservation: worker.server.client_memory.force_reserve(0),
         })
     }
 
     /// Removes the state of the previous stream, which may be another client's.
     #[inline]
-    pub fn assign_key(&mut self, key: StreamKey) {
-        *self.waker_state.key.lock() = key;
+    pub fn assign_key(&mut self, key: StreamKey, woken: Arc<WokenStreams>) {
+        *self.waker_state.0.lock() = (key, woken);
         (self.first_number, self.backlog, self.last_reply_bytes) = Default::default();
         self.refused_slots.clear();
         let session = &mut self.session;
