@@ -370,14 +370,14 @@ impl LockedIndex<'_, '_> {
     #[inline]
     fn add_usage(&mut self, entry: Entry) {
         let (batch, usage) = self.get_usage(entry);
-        self.state.usage.get_sum(batch).add(usage);
+        self.state.usage.add_rows(batch, usage);
         self.report_usage(false);
     }
 
     #[inline]
     fn subtract_usage(&mut self, entry: Entry) {
         let (batch, usage) = self.get_usage(entry);
-        self.state.usage.get_sum(batch).subtract(usage);
+        self.state.usage.subtract_rows(batch, usage);
     }
 
     #[inline]

@@ -106,6 +106,8 @@ pub(super) struct IndexUsage {
     pub has_flush_cuts: bool,
     /// In batch order: the published rows on each side of `flush_cut`, then each unpublished batch.
     dirty: SmallVec<[DirtySum; 5]>,
+    /// The sum of `dirty`, which in a replica can have thousands of elements.
+    dirty_total: Usage,
     /// This index's part of [`CacheUsage::totals`].
     reported: [usize; 3],
 }
@@ -120,13 +122,36 @@ impl IndexUsage {
         row.get_batch() <= self.flushed_batch
     }
 
+    #[inline]
+    pub fn add_rows(&mut self, batch: u64, usage: Usage) {
+        self.update_sums(batch, |sum| sum.add(usage));
+    }
+
+    #[inline]
+    pub fn subtract_rows(&mut self, batch: u64, usage: Usage) {
+        self.update_sums(batch, |sum| sum.subtract(usage));
+    }
+
+    #[inline]
+    fn update_sums(&mut self, batch: u64, update: impl Fn(&mut Usage)) {
+        if batch <= self.flushed_batch {
+            update(&mut self.clean);
+        } else {
+            update(&mut self.dirty_total);
+            update(self.get_dirty_sum(batch));
+        }
+    }
+
     /// Returns the sum that includes the rows of `batch`.
     #[inline]
-    pub fn get_sum(&mut self, batch: u64) -> &mut Usage {
-        if batch <= self.flushed_batch {
-            return &mut self.clean;
+    fn get_dirty_sum(&mut self, batch: u64) -> &mut Usage {
+        // No earlier sum reaches `batch`. If the sums are of consecutive batches, this is the one.
+        let last_batch = self.dirty.last().map_or(0, |sum| sum.last_batch);
+        let mut index =
+            self.dirty.len().saturating_sub((last_batch + 1).saturating_sub(batch) as usize);
+        if self.dirty.get(index).is_some_and(|sum| sum.last_batch < batch) {
+            index += self.dirty[index..].partition_point(|sum| sum.last_batch < batch);
         }
-        let index = self.dirty.partition_point(|sum| sum.last_batch < batch);
         if index == self.dirty.len() {
             self.dirty.push(DirtySum {
                 first_batch: batch,
@@ -166,9 +191,10 @@ impl IndexUsage {
     }
 
     pub fn sum_dirty_rows(&self, published_batch: u64) -> Usage {
-        let mut total = Usage::default();
-        let published = self.dirty.iter().take_while(|sum| sum.last_batch <= published_batch);
-        published.for_each(|sum| total.add(sum.usage));
+        let mut total = self.dirty_total;
+        let unpublished =
+            self.dirty.iter().rev().take_while(|sum| sum.last_batch > published_batch);
+        unpublished.for_each(|sum| total.subtract(sum.usage));
         total
     }
 
@@ -179,6 +205,7 @@ impl IndexUsage {
         for sum in self.dirty.drain(..flushed_count) {
             assert!(sum.last_batch <= batch, "batch {batch} is not the cut of a flush");
             self.clean.add(sum.usage);
+            self.dirty_total.subtract(sum.usage);
         }
     }
 
