@@ -154,6 +154,7 @@ impl LogSource for OwnSource {
             pause_end: namespace
                 .swap_requests
                 .get_pause_end(namespace.published.get_barrier_count()),
+            unix_ms: None,
         };
         match &self.mode {
             Mode::Direct => {

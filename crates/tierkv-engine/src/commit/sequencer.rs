@@ -43,6 +43,9 @@ pub(crate) struct Demand {
     pub is_urgent: bool,
     /// No swap starts before this time.
     pub pause_end: Option<Instant>,
+    /// The wall clock. If it is given, intervals end when it is a multiple of `commit_interval`. All nodes
+    /// then commit together, so a reply seldom waits for an earlier write's later commit on another node.
+    pub unix_ms: Option<u64>,
 }
 
 /// The batches of one log.
@@ -188,7 +191,7 @@ impl Sequencer {
         let commit_time = if has_log { Some(now) } else { swap_time }
             .map(|time| if demand.is_urgent { time } else { time.max(self.earliest_commit) });
         if commit_time.is_some_and(|time| time <= now) {
-            self.earliest_commit = now + self.commit_interval.max(self.min_commit_interval);
+            self.earliest_commit = self.compute_interval_end(demand.unix_ms, now);
             self.is_swap_due |= swap_time.is_some_and(|time| time <= now);
             if has_log {
                 let is_embedded = self.embeds_logs
@@ -207,6 +210,20 @@ impl Sequencer {
             return Action::Swap { log_count: self.start_swap(now) };
         }
         wait_until(commit_time)
+    }
+
+    /// Returns the end of the interval that starts with a commit at `now`.
+    fn compute_interval_end(&self, unix_ms: Option<u64>, now: Instant) -> Instant {
+        let interval = self.commit_interval;
+        let phase_ms = unix_ms.and_then(|time| time.checked_rem(interval.as_millis() as u64));
+        let aligned_end = now + interval - Duration::from_millis(phase_ms.unwrap_or(0));
+        // A commit just before a multiple replaces the one at that multiple.
+        let is_early = aligned_end < self.earliest_commit + interval / 20;
+        match interval < self.min_commit_interval {
+            true => now + self.min_commit_interval,
+            false if is_early => now + interval,
+            false => aligned_end,
+        }
     }
 
     fn plan_log(&mut self, mut offers: Vec<&Offer>, is_partial: bool, now: Instant) -> LogPlan {

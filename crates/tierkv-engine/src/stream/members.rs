@@ -256,6 +256,7 @@ impl LogSource for Members {
             swap_time: Some(self.last_swap_time + swap_delay),
             is_urgent: false,
             pause_end: self.engine.streams.get_pause_end(),
+            unix_ms: Some(self.engine.env.get_unix_ms()),
         };
         self.batch_wait = BatchWait::Nothing;
         if self.is_retired || !sequencer.can_send(now) {
