@@ -130,15 +130,6 @@ impl NamespaceGuard {
         prefetch_line(address + size_of::<GuardState>() - 1);
     }
 
-    /// Returns whether an entry node's round with the witnesses of `digest` confirms the lookups that
-    /// have finished.
-    pub fn check_delegation(&self, digest: u64) -> bool {
-        let state = &self.0.confirmation;
-        state.owned.get_plan().compute_digest() == digest
-            && self.0.namespace.is_serving()
-            && state.queue.ownership.membership.has_registration_lease()
-    }
-
     /// Returns the witnesses for entry nodes to ask, unless this node's reads need no round.
     pub fn list_witnesses(&self) -> Option<WitnessList> {
         let plan = self.0.confirmation.owned.get_plan();
@@ -258,6 +249,22 @@ impl Worker {
         waker: Option<&Waker>,
     ) -> Poll<bool> {
         self.state.queue.poll_coverage(ticket, coverage, waker)
+    }
+
+    /// Returns whether an entry node's round with the witnesses of `digest` confirms the lookups that
+    /// have finished under `guards`.
+    #[inline]
+    pub fn check_delegation<'a>(
+        &self,
+        guards: impl Iterator<Item = &'a NamespaceGuard>,
+        digest: u64,
+    ) -> bool {
+        let mut guards = guards.peekable();
+        let is_covered = |NamespaceGuard(state): &NamespaceGuard| {
+            state.confirmation.owned.get_plan_digest() == digest && state.namespace.is_serving()
+        };
+        guards.peek().is_none()
+            || (guards.all(is_covered) && self.state.ownership.membership.has_registration_lease())
     }
 
     pub fn resolve_witnesses(&self, list: &WitnessList) -> Option<RemoteWitnesses> {

@@ -1,7 +1,7 @@
 //! A namespace that this node serves, and the witnesses that confirm its reads.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use tierkv_engine::Namespace;
@@ -72,6 +72,8 @@ impl WitnessPlan {
 pub(crate) struct OwnedNamespace {
     pub namespace: Arc<Namespace>,
     plan: Mutex<Arc<WitnessPlan>>,
+    /// The digest of `plan`, for readers that take no lock.
+    plan_digest: AtomicU64,
     has_witnesses: AtomicBool,
     pub(super) is_moving: AtomicBool,
     /// Reads continue while `is_moving`.
@@ -93,12 +95,14 @@ impl OwnedNamespace {
         witnesses: &[Arc<Member>],
         failover_time: Option<Instant>,
     ) -> Self {
+        let plan = WitnessPlan::new(witnesses, witnesses);
         Self {
             namespace,
             term_error: Mutex::default(),
             activation_time: Instant::now(),
             failover_time,
-            plan: Mutex::new(Arc::new(WitnessPlan::new(witnesses, witnesses))),
+            plan_digest: plan.compute_digest().into(),
+            plan: Mutex::new(Arc::new(plan)),
             has_witnesses: AtomicBool::new(!witnesses.is_empty()),
             is_moving: AtomicBool::new(false),
             keeps_serving_reads: AtomicBool::new(false),
@@ -131,9 +135,17 @@ impl OwnedNamespace {
         self.plan.lock().clone()
     }
 
+    #[inline]
+    pub fn get_plan_digest(&self) -> u64 {
+        self.plan_digest.load(Ordering::SeqCst)
+    }
+
     pub(super) fn set_plan(&self, plan: WitnessPlan) {
         let has_witnesses = !plan.witnesses.is_empty();
-        *self.plan.lock() = Arc::new(plan);
+        let mut current_plan = self.plan.lock();
+        self.plan_digest.store(plan.compute_digest(), Ordering::SeqCst);
+        *current_plan = Arc::new(plan);
+        drop(current_plan);
         self.has_witnesses.store(has_witnesses, Ordering::SeqCst);
     }
 }

@@ -68,7 +68,7 @@ impl Stream {
         let header = ResponseHeader {
             is_accepted: is_started && std::mem::take(&mut batch.header.needs_acceptance),
             is_delegation_refused: batch.header.witness_digest.is_some_and(|digest| {
-                !router.list_guards().all(|guard| guard.check_delegation(digest))
+                !origin.worker.routes.check_delegation(router.list_guards(), digest)
                     && !is_bug_planted("no_delegation_check")
             }),
             witnesses: (router.list_guards().next())
