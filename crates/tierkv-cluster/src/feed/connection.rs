@@ -11,9 +11,9 @@ use futures::stream::FuturesUnordered;
 use prost::Message;
 use tierkv_engine::{FeedEndpoint, FeedMessage, FeedPublisher, FeedQueue};
 use tierkv_runtime::{TaskClass, yield_if_due};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
 use tokio::sync::mpsc;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::membership::{LinkIdentity, LinkSupport, Member};
 use crate::ownership::Ownership;
@@ -30,6 +30,8 @@ const FRAME_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_CONNECTION_COUNT: usize = 1024;
 /// Encryption and decryption can yield after this many bytes.
 const CHUNK_BYTES: usize = 64 << 10;
+/// A commit sends a message for each namespace. After a send, those of this time share the next one.
+const SEND_INTERVAL: Duration = Duration::from_millis(2);
 
 #[derive(Clone, Copy, PartialEq, Message)]
 struct Hello {
@@ -97,6 +99,7 @@ pub(super) async fn exchange_messages(
                 counters.feed_sent_bytes_total.inc_by(length as u64);
             }
             timeout(FRAME_TIMEOUT, writer.flush()).await??;
+            sleep(SEND_INTERVAL).await;
         }
     };
     tokio::select! {
@@ -116,6 +119,8 @@ pub(super) async fn connect_to_owner(
         let (connector, _) = support.get_tls_configs(peer.key_version)?;
         let mut stream = support.get_network().connect_stream(peer.address).await?;
         stream.write_u8(FEED_FLAG | peer.key_version).await?;
+        // TLS alone would read 4 KiB with each system call.
+        let stream = BufReader::with_capacity(CHUNK_BYTES, stream);
         let mut stream = connector.connect(peer.address.ip().into(), stream).await?;
         let hello =
             Hello { sender: support.get_identity(), recipient_process_id: owner.process_id };
