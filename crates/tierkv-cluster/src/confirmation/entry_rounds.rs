@@ -145,7 +145,7 @@ impl EntryRounds {
     ) -> impl Future<Output = bool> + use<> {
         let is_local = |witness: &Arc<Member>| witness.process_id == ownership.node.process_id;
         let asked = plan.witnesses.iter().position(is_local).map_or(0, |index| 1 << index);
-        let mut results = SmallVec::<[_; 1]>::new();
+        let (mut results, mut is_outdated) = (SmallVec::<[_; 1]>::new(), false);
         for epochs in epochs.chunks(MAX_ROUND_NAMESPACES) {
             let entries = epochs.iter().map(|&(namespace, epoch)| ConfirmEntry {
                 namespace: namespace.into(),
@@ -154,10 +154,15 @@ impl EntryRounds {
             });
             let has_own_vote = asked != 0 && {
                 let request = Confirm { entries: entries.clone().collect(), ..Confirm::default() };
-                is_confirmed(&ownership.vote_on_round(&request).verdicts)
+                let verdicts = ownership.vote_on_round(&request).verdicts;
+                is_outdated |= is_superseded(&verdicts);
+                is_confirmed(&verdicts)
             };
             let confirmed = if has_own_vote { asked } else { 0 };
-            if plan.is_quorum(confirmed) {
+            if is_outdated {
+                results.clear();
+                break;
+            } else if plan.is_quorum(confirmed) {
                 continue;
             }
             let mut rounds = self.queue.rounds.lock();
@@ -180,13 +185,14 @@ impl EntryRounds {
         }
         // A successor takes a recorded stop as this process's revocation.
         let can_vote = asked == 0 || !ownership.membership.is_stopped();
+        let may_succeed = can_vote && !is_outdated;
         async move {
             for result in results {
                 if !*result.wait().await {
                     return false;
                 }
             }
-            can_vote
+            may_succeed
         }
     }
 }
