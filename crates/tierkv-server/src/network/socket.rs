@@ -39,6 +39,8 @@ pub(super) struct Socket {
     pub input_ticket: RoundTicket,
     /// The latest batch of requests needed a confirmation.
     pub expects_reads: bool,
+    /// It belongs to a peer link, so its input continues requests that have started.
+    pub is_link: bool,
     send_buffer: Vec<u8>,
     sent_byte_count: usize,
     pub receive_state: ReceiveState,
@@ -67,6 +69,7 @@ impl Socket {
             is_streaming: false,
             input_ticket,
             expects_reads: false,
+            is_link: false,
             send_buffer: Vec::new(),
             sent_byte_count: 0,
             receive_state: ReceiveState::Idle,
