@@ -156,8 +156,6 @@ impl Scheduler {
         let state = &self.loops[loop_index];
         let mut wait_start = *state.activation_time.lock();
         let mut control_idle_time = wait_start;
-        // The time of the connections between the slices of the previous turns.
-        let mut interleaved_time = Duration::ZERO;
         loop {
             // After a timeout, the wait counts as the connections' time, so the tasks keep their share.
             if let Some(duration) = disk_wait.wait_for_reads().await {
@@ -169,8 +167,7 @@ impl Scheduler {
             let mut is_saturated = connection_time > SATURATED_ITERATION_DURATION;
             state.recorder.lock().record_delay(connection_time, now);
             let background_share = self.backlog.lock().compute_background_share(now);
-            turns.start_iteration(connection_time + interleaved_time, HAS_READS.take(), now);
-            let (start_time, initial_task_time) = (now, TASK_TIME.get());
+            turns.start_iteration(connection_time, HAS_READS.take(), now);
             let (turn, task_time) =
                 (turns.plan_control_turn(now - control_idle_time), TASK_TIME.get());
             now = self.run_turn(state, QueueClass::Control, now, turn, &mut is_saturated).await;
@@ -184,8 +181,6 @@ impl Scheduler {
                     .await;
                 turns.record_background_turn(turn, TASK_TIME.get() - task_time);
             }
-            interleaved_time =
-                (now - start_time).saturating_sub(TASK_TIME.get() - initial_task_time);
             let helper_index = {
                 let mut queue = self.queue.lock();
                 if queue.try_deactivate_loop(loop_index) {

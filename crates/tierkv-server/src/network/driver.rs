@@ -19,7 +19,6 @@ use std::time::Duration;
 use slab::Slab;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
-use tokio::sync::Notify;
 use tokio::time::{Instant, Interval, MissedTickBehavior, Sleep};
 
 use super::IoBackend;
@@ -44,10 +43,6 @@ pub(super) struct SocketDriver {
     ring: Option<Ring>,
     /// The sockets whose new input has no ticket yet.
     readable_indexes: Vec<usize>,
-    /// The client sockets whose input a checkpoint has received. It waits for the next iteration.
-    deferred_indexes: Vec<usize>,
-    input_deferred: Rc<Notify>,
-    link_count: usize,
     /// Without a ring, the sockets with new output.
     sending_indexes: Vec<usize>,
     /// Present while the driver task is not scheduled.
@@ -78,16 +73,12 @@ impl SocketDriver {
             poller,
             ring,
             readable_indexes: Vec::new(),
-            deferred_indexes: Vec::new(),
-            input_deferred: Rc::default(),
-            link_count: 0,
             sending_indexes: Vec::new(),
             driver_waker: None,
             checkpoint_time: Instant::now(),
             coalesced_reads: VecDeque::new(),
             coalescing_timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
         }));
-        tokio::task::spawn_local(dispatch_deferred_input(driver.clone()));
         let weak_driver = Rc::downgrade(&driver);
         tierkv_runtime::set_loop_checkpoint(move || {
             if let Some(driver) = weak_driver.upgrade() {
@@ -127,8 +118,10 @@ impl SocketDriver {
             has_events = true;
         }
         if has_events {
-            self.readable_indexes.append(&mut self.deferred_indexes);
-            self.receive_input();
+            match &mut self.ring {
+                Some(ring) => ring.run_task_work(&mut self.sockets, &mut self.readable_indexes),
+                None => self.poller.handle_events(&mut self.sockets, &mut self.readable_indexes),
+            }
             let now = Instant::now();
             tierkv_runtime::record_socket_receive(now.into_std());
             self.checkpoint_time = now + CHECKPOINT_INTERVAL;
@@ -142,33 +135,6 @@ impl SocketDriver {
         self.driver_waker = Some(context.waker().clone());
         if self.ring.as_ref().is_some_and(Ring::has_unannounced_work) {
             let _ = pin!(tokio::task::yield_now()).poll(context);
-        }
-    }
-
-    fn receive_input(&mut self) {
-        match &mut self.ring {
-            Some(ring) => ring.run_task_work(&mut self.sockets, &mut self.readable_indexes),
-            None => self.poller.handle_events(&mut self.sockets, &mut self.readable_indexes),
-        }
-    }
-
-    /// Lets a forwarded request or its response continue within this iteration. New client requests wait
-    /// for the next one, so that they share their messages.
-    fn receive_link_input(&mut self) {
-        if self.link_count == 0 || self.ring.as_mut().is_some_and(|ring| !ring.has_task_work()) {
-            return;
-        }
-        let old_count = self.readable_indexes.len();
-        self.receive_input();
-        let ticket = self.worker.routes.get_ticket();
-        let is_deferred = |index: &mut usize| {
-            let socket = self.sockets.get_mut(*index).filter(|socket| !socket.is_link);
-            // A connection that is woken for another reason reads the input.
-            socket.map(|socket| socket.input_ticket = ticket).is_some()
-        };
-        self.deferred_indexes.extend(self.readable_indexes.extract_if(old_count.., is_deferred));
-        if !self.deferred_indexes.is_empty() {
-            self.input_deferred.notify_one();
         }
     }
 
@@ -278,7 +244,6 @@ impl SocketDriver {
         if now >= self.checkpoint_time {
             self.worker.routes.exchange_peer_messages();
             self.send_output();
-            self.receive_link_input();
             self.dispatch_input();
             if self.ring.as_ref().is_some_and(Ring::has_unannounced_work) {
                 self.wake_driver();
@@ -299,14 +264,8 @@ impl SocketDriver {
         Ok(self.sockets.insert(socket))
     }
 
-    pub fn mark_as_link(&mut self, index: usize) {
-        self.sockets[index].is_link = true;
-        self.link_count += 1;
-    }
-
     pub fn close_socket(&mut self, index: usize) {
         let socket = &mut self.sockets[index];
-        self.link_count -= usize::from(socket.is_link);
         (socket.is_closed, socket.coalescing) = (true, Coalescing::Off);
         // This completes the operations in flight. It fails only if the peer has already reset
         // the connection, which completes them too.
@@ -353,20 +312,6 @@ impl SocketDriver {
     #[inline]
     fn wake_driver(&mut self) {
         self.driver_waker.take().into_iter().for_each(Waker::wake);
-    }
-}
-
-/// Input that has left its socket causes no further event, so this task ends its wait.
-async fn dispatch_deferred_input(driver: Rc<RefCell<SocketDriver>>) {
-    let input_deferred = driver.borrow().input_deferred.clone();
-    loop {
-        input_deferred.notified().await;
-        tokio::task::yield_now().await;
-        let driver = &mut *driver.borrow_mut();
-        if !driver.deferred_indexes.is_empty() {
-            driver.readable_indexes.append(&mut driver.deferred_indexes);
-            driver.wake_driver();
-        }
     }
 }
 

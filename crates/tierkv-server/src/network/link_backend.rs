@@ -31,7 +31,7 @@ impl LinkBackend for Rc<RefCell<SocketDriver>> {
             return Ok(Either::Right(stream));
         }
         let stream = (stream as Box<dyn Any>).downcast::<TcpStream>().expect("the type matches");
-        SocketStream::for_link(self.clone(), stream.into_std()?).map(Either::Left)
+        SocketStream::new(self.clone(), stream.into_std()?).map(Either::Left)
     }
 
     fn run_checkpoint(&self) {

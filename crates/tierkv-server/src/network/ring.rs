@@ -110,12 +110,6 @@ impl Ring {
         self.needs_task_work
     }
 
-    /// Returns whether [`Self::run_task_work`] may find input. It makes no system call.
-    #[inline]
-    pub fn has_task_work(&mut self) -> bool {
-        self.ring.submission().taskrun()
-    }
-
     /// Returns whether the kernel has received input that no socket has been given yet.
     pub fn has_pending_completions(&mut self) -> bool {
         let has_overflow = self.ring.submission().cq_overflow();

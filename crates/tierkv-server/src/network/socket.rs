@@ -39,8 +39,6 @@ pub(super) struct Socket {
     pub input_ticket: RoundTicket,
     /// The latest batch of requests needed a confirmation.
     pub expects_reads: bool,
-    /// It belongs to a peer link, so its input continues requests that have started.
-    pub is_link: bool,
     send_buffer: Vec<u8>,
     sent_byte_count: usize,
     pub receive_state: ReceiveState,
@@ -69,7 +67,6 @@ impl Socket {
             is_streaming: false,
             input_ticket,
             expects_reads: false,
-            is_link: false,
             send_buffer: Vec::new(),
             sent_byte_count: 0,
             receive_state: ReceiveState::Idle,

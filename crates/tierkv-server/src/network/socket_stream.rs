@@ -38,12 +38,6 @@ impl SocketStream {
         Ok(Self { driver, index, records: None, has_sent_record_type: Cell::new(false) })
     }
 
-    pub fn for_link(driver: Rc<RefCell<SocketDriver>>, stream: TcpStream) -> io::Result<Self> {
-        let stream = Self::new(driver, stream)?;
-        stream.driver.borrow_mut().mark_as_link(stream.index);
-        Ok(stream)
-    }
-
     /// Takes all of `buffer` for sending, without a copy, unless it returns false.
     #[inline]
     pub fn try_send_buffer(&self, buffer: &mut Vec<u8>) -> bool {
