@@ -229,3 +229,23 @@ impl IndexUsage {
         self.report(cache, 0, true);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sums_of_a_replica_follow_batches_with_gaps() {
+        let (mut usage, batches) = (IndexUsage::new(1), [2, 3, 7, 8, 9, 12]);
+        let create_rows = |batch: u64| Usage { byte_count: 1 << batch, ..Usage::default() };
+        for batch in batches.into_iter().chain(batches) {
+            usage.add_rows(batch, create_rows(batch));
+        }
+        batches.into_iter().for_each(|batch| usage.subtract_rows(batch, create_rows(batch)));
+        assert_eq!(usage.sum_dirty_rows(3).byte_count, 0b1100);
+        assert_eq!(usage.sum_dirty_rows(8).byte_count, 0b1_1000_1100);
+        usage.set_flushed_batch(7);
+        assert_eq!(usage.get_clean_bytes(), 0b1000_1100);
+        assert_eq!(usage.sum_dirty_rows(12).byte_count, 0b1_0011_0000_0000);
+    }
+}

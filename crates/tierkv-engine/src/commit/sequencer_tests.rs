@@ -114,3 +114,29 @@ fn gap_in_the_batch_numbers_is_refused() {
     let (mut sequencer, now) = create_sequencer();
     sequencer.plan_action(&create_demand(&[(0, 2)], 100), now);
 }
+
+#[test]
+fn commits_follow_the_multiples_of_the_interval_on_the_wall_clock() {
+    let (mut sequencer, start_time) = create_sequencer();
+    let get_time = |ms| start_time + Duration::from_millis(ms);
+    // Each row has the time of a commit, the wall clock then, and the earliest time of the next one.
+    let commits = [
+        (0, 1030, 70),
+        (70, 1100, 170),
+        // A slow store delays this commit.
+        (240, 1270, 270),
+        // The wall clock falls behind by 1 ms, which must not cause a second commit.
+        (270, 1299, 370),
+        // It steps back by 40 ms.
+        (370, 1359, 411),
+    ];
+    for (number, (time_ms, unix_ms, next_time_ms)) in (1..).zip(commits) {
+        let create_aligned_demand =
+            |number| Demand { unix_ms: Some(unix_ms), ..create_demand(&[(0, number)], 100) };
+        let action = sequencer.plan_action(&create_aligned_demand(number), get_time(time_ms));
+        assert_eq!(action, Action::SwapWithCopy(create_plan(&[(0, number)])));
+        sequencer.record_swap(false, get_time(time_ms));
+        let action = sequencer.plan_action(&create_aligned_demand(number + 1), get_time(time_ms));
+        assert_eq!(action, Action::Wait(Some(get_time(next_time_ms))));
+    }
+}
