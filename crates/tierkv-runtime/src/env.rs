@@ -38,6 +38,8 @@ pub enum TaskClass {
     Current,
     /// Commits, store requests and membership. They run in every iteration of an event loop.
     Control,
+    /// A control task that runs before the others, because reads may wait for it. Its subtasks do not.
+    Urgent,
     /// CPU-heavy work such as compaction. It gets idle time, and a limited share of a busy loop.
     Background,
 }

@@ -111,10 +111,11 @@ impl Members {
         self.flush_schedule.record_publication(manifest, &self.engine.config, load);
         (self.last_swap_time, self.has_flushed_logs) =
             (Instant::now(), self.state.has_flushed_logs());
-        for MemberBatch { membership, batch, clock_ms } in
-            logs.into_iter().flat_map(|log| log.batches)
+        for MemberBatch { membership, batch, clock_ms } in logs.iter().flat_map(|log| &log.batches)
         {
             let namespace = &membership.namespace;
+            // Reads wait for exposed batches (Q3), and would wait five times as long if this task yielded.
+            let is_exposed = namespace.get_exposed_batch().is_some();
             let member = self.members.get_mut(&namespace.id);
             let oldest = member.and_then(|member| member.sent_batches.pop_front());
             assert_eq!(
@@ -123,13 +124,19 @@ impl Members {
                 "batches are unordered"
             );
             self.unflushed_namespaces.entry(namespace.id).or_insert_with(|| namespace.clone());
-            namespace.publish_stream_batch(batch.number, clock_ms);
+            namespace.publish_stream_batch(batch.number, *clock_ms);
             self.state
                 .record_visibility(namespace.id, namespace.ledger.get_visible_ms(batch.number));
             self.idle_flush_time = Some(self.last_swap_time + IDLE_FLUSH_DELAY);
             if membership.is_end_requested() {
                 self.handle.notify_change();
             }
+            if !is_exposed {
+                yield_if_due(BATCH_WORK_BYTES).await;
+            }
+        }
+        for batch in logs.into_iter().flat_map(|log| log.batches) {
+            drop(batch);
             yield_if_due(BATCH_WORK_BYTES).await;
         }
 

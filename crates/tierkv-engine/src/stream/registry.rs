@@ -80,7 +80,7 @@ impl Engine {
             OwnStream::Creating => {}
             OwnStream::Absent => {
                 *own_stream = OwnStream::Creating;
-                self.env.spawn_detached(TaskClass::Control, run_leader(self.clone()));
+                self.env.spawn_detached(TaskClass::Urgent, run_leader(self.clone()));
             }
         }
         None

@@ -30,10 +30,14 @@ impl<T> RunQueue<T> {
     pub fn push(
         &mut self,
         class: QueueClass,
+        is_urgent: bool,
         task: T,
         current_loop: Option<usize>,
     ) -> Option<usize> {
-        self.tasks.get_mut(class).push_back(task);
+        match is_urgent {
+            true => self.tasks.get_mut(class).push_front(task),
+            false => self.tasks.get_mut(class).push_back(task),
+        }
         let position = match current_loop {
             Some(index) => self.inactive_loops.iter().position(|other| *other == index),
             None => (self.count_active_loops() == 0).then_some(0),
@@ -83,15 +87,24 @@ mod tests {
     #[test]
     fn loops_are_activated_only_when_needed() {
         let mut queue = RunQueue::new(3);
-        assert_eq!(queue.push(Control, 'a', Some(1)), Some(1));
+        assert_eq!(queue.push(Control, false, 'a', Some(1)), Some(1));
         assert_eq!(queue.share_tasks(false), None);
-        assert_eq!(queue.push(Background, 'b', None), None);
+        assert_eq!(queue.push(Background, false, 'b', None), None);
         assert_eq!(queue.share_tasks(false), Some(0));
         assert_eq!(queue.share_tasks(false), None);
         assert_eq!(queue.share_tasks(true), Some(2));
         assert!(!queue.try_deactivate_loop(1));
         assert_eq!((queue.pop(Background), queue.pop(Control)), (Some('b'), Some('a')));
         assert!([2, 0, 1].into_iter().all(|index| queue.try_deactivate_loop(index)));
-        assert_eq!(queue.push(Control, 'c', None), Some(2));
+        assert_eq!(queue.push(Control, false, 'c', None), Some(2));
+    }
+
+    #[test]
+    fn urgent_task_overtakes_the_others() {
+        let mut queue = RunQueue::new(1);
+        for (is_urgent, task) in [(false, 'a'), (true, 'b'), (false, 'c')] {
+            queue.push(Control, is_urgent, task, None);
+        }
+        assert_eq!(String::from_iter(std::iter::from_fn(|| queue.pop(Control))), "bac");
     }
 }

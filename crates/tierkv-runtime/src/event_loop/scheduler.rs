@@ -103,10 +103,11 @@ impl Scheduler {
 
     #[track_caller]
     pub fn spawn(self: &Arc<Self>, class: TaskClass, future: BoxFuture<'static, ()>) {
+        let is_urgent = class == TaskClass::Urgent;
         let class = match (class, RUNNING_CLASS.get()) {
             (TaskClass::Current, None) => return drop(tokio::spawn(future)),
             (TaskClass::Current, Some(class)) => class,
-            (TaskClass::Control, _) => QueueClass::Control,
+            (TaskClass::Control | TaskClass::Urgent, _) => QueueClass::Control,
             (TaskClass::Background, _) => QueueClass::Background,
         };
         let scheduler = self.clone();
@@ -114,17 +115,18 @@ impl Scheduler {
         let (runnable, task) = async_task::Builder::new()
             .metadata(Location::caller())
             .propagate_panic(true)
-            .spawn(|_| future, move |runnable| scheduler.enqueue_task(class, runnable));
+            .spawn(|_| future, move |runnable| scheduler.enqueue_task(class, is_urgent, runnable));
         task.detach();
         runnable.schedule();
     }
 
-    fn enqueue_task(self: &Arc<Self>, class: QueueClass, runnable: Runnable) {
+    fn enqueue_task(self: &Arc<Self>, class: QueueClass, is_urgent: bool, runnable: Runnable) {
         let current_loop = CURRENT_LOOP.try_with(|current| match &*current.borrow() {
             Some((scheduler, index)) if Arc::ptr_eq(scheduler, self) => Some(*index),
             _ => None,
         });
-        let loop_index = self.queue.lock().push(class, runnable, current_loop.ok().flatten());
+        let loop_index =
+            self.queue.lock().push(class, is_urgent, runnable, current_loop.ok().flatten());
         self.wake_loop(loop_index);
     }
 
