@@ -120,7 +120,15 @@ async fn seal_fails_no_write_of_the_other_namespaces() {
 
     crash_process(nodes);
     crash_process(successor);
-    let nodes = start_process(&cluster, 0..NAMESPACE_COUNT).await;
+    // A claim can lose to a swap that was in flight at the crash. A node then claims again.
+    let (engine, client) = cluster.create_engine();
+    let activate = async |id| match cluster.activate_namespace(&engine, &client, id).await {
+        Err(tierkv_engine::EngineError::Fenced) => {
+            cluster.activate_namespace(&engine, &client, id).await.unwrap()
+        }
+        result => result.unwrap(),
+    };
+    let nodes = join_all((0..NAMESPACE_COUNT).map(activate)).await;
     assert_round(&nodes, 1, Some("before")).await;
     assert_round(&nodes[1..], 2, Some("after")).await;
 }
