@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
-use futures::future::{try_join, try_join_all};
+use futures::future::{join, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -108,11 +108,13 @@ pub(super) async fn check_revocation(
     ownership: &Ownership,
     manifest: &Manifest,
 ) -> Result<bool, RevocationBlocked> {
-    let (revocations, ()) = try_join(
+    let (revocations, term_end) = join(
         collect_evidence(ownership, manifest, None),
         end_inherited_term(ownership, manifest, true),
     )
-    .await?;
+    .await;
+    // If both are blocked, the first error names more of the nodes that an operator must act on.
+    let (revocations, ()) = (revocations?, term_end?);
     Ok(revocations.iter().any(|revocation| revocation.has_running_process))
 }
 
