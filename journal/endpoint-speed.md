@@ -47,7 +47,6 @@ Identical runs on the shared machine differed by 10% in CPU time, so each gain i
 | A replica's memory sums take constant time. Their cost had grown with the unflushed batches | 1.8% of the direct port's time |
 | One atomic digest for each namespace in the check of a delegated round, and one clock read for each batch | 1.1% |
 | The feed reads 64 KiB with one call, and sends at most every 2 ms | Up to 2.5% of the direct port's time |
-| A pooled reply buffer for forwarded reads | 0.5% |
 | A thread's batches share an entry round; one spare stream for each thread; link output without a copy | Not measured separately |
 
 Together, on seed 1 at 350,000 operations/s: 6.18, 6.58 and 6.37 µs against 6.25, 6.57 and 6.47. That is within the noise. [Aligned commits](aligned-commits.md) have their own entry.

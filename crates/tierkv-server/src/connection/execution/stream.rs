@@ -252,13 +252,6 @@ impl Stream {
         let first_sequence = replies.get_next_sequence();
         router.release_closed_guards(replies.get_first_sequence()..first_sequence);
         reply_gate.update_state(&server.client_memory, reserved_bytes);
-        if header.witness_digest.is_some() {
-            // Replies then seldom outgrow their buffer.
-            replies.reserve_bytes(
-                self.input.get_length().min(STREAMING_CAPACITY / 8),
-                &worker.buffer_pool,
-            );
-        }
         self.backlog.begin_step(server, replies, now);
         self.flow_control.begin_batch(now, self.backlog.start_time.is_none());
         let backlog = self.backlog;
