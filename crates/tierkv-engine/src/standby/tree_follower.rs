@@ -46,7 +46,8 @@ impl TreeFollower {
     }
 
     async fn follow_replica(&self, replica: &Replica) {
-        loop {
+        // A closed replica keeps its next tree until its task ends, and no step here would suspend.
+        while !replica.is_closed() {
             replica.wait_for_next_tree().await;
             if let Err(error) = self.adopt_next_tree(replica).await {
                 tracing::debug!(namespace = self.namespace, %error, "cannot warm a replica's next tree");
