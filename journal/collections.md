@@ -134,3 +134,31 @@ Nearly all of the remaining bytes are the whole copy in each flush interval. [Me
 
 `ZADD` with a trim costs 1.1 times Valkey's CPU time at 20 members, and 2.1 times at 100,000. A profile of the latter has 14% in two searches, which reach random leaves of the member index,
 about 15% in other work on the trees, 9% in `memmove` and `memcmp`, and 7% in zeroing new pages. The mixed workload's profile has no function above 5%. Neither was improved.
+
+## Reading a change before it applies
+
+A transaction that used a paged value after changing it copied each path, because the request might still fail. Cloning and dropping nodes took about 40% of a sliding-window script at 100,000 members.
+
+| Option | Result |
+|---|---|
+| Change the pages in place, and undo on failure | Every failure path and savepoint must restore a version that the row index still names. Not built |
+| Nodes without reference counts, freed by version | Needs unsafe code, and versions that branch at a rollback. Not built |
+| **Patches wait, and reads see them through a table of pieces** | Up to 16 changed entries copy no page. The joined patch applies in place once the request has succeeded |
+
+`script-large` at 30,000 calls/s took 25.0, 25.4 and 23.9 µs before, and 18.0, 16.2 and 19.8 after; Valkey took 12.4, 8.0 and 8.9 (alternating runs on a busy machine, without link-time optimization).
+The later build also hashes a script's first key only once, which had been 5% of `script-small`. That was not measured by itself.
+
+## Profiles
+
+One core on the direct port, seed 211, with link-time optimization; shares of the samples. [The figures](../docs/performance.md#velocity-features) are from the same machine, on which other benchmarks ran beside them.
+
+| Mix | Collection code | Server | Write evaluation | Commands | Lua | Row index | `memmove`, allocation | Kernel | The rest |
+|---|---|---|---|---|---|---|---|---|---|
+| `mixed` | 6% | 20% | 10% | 5% | | 7% | 8% | 14% | 30% |
+| `add-large` | 33% | 17% | 13% | 6% | | 4% | 11% | 4% | 12% |
+| `script-many` | 4% | 20% | 10% | 8% | 14% | 4% | 12% | 4% | 24% |
+
+- `mixed` has 0.5 times Valkey's capacity, and a write p99 above 500 ms ended all three searches. No function has over 5%, and collections have 6%, so no layout can close the gap: it is the cost of any durable write.
+- `add-large` spends 14.5% in two searches, which reach a random leaf of the member index for each added and each removed member. It took 6.4 µs in this profile, and 9.9 µs in the earlier compared runs, whose nodes fell behind. An index of 12 bytes per member, instead of about 35, was not tried.
+- `script-many` has 0.68 times Valkey's calls per core with the default 480 namespaces on its one node, and 0.98 with 12 (9.4 against 9.3 µs). So the miss is the fixed cost of each namespace's batch.
+- `script-large` has 0.53 times. In a profile on another machine, those two searches took 11%, and the pages that the first write of each batch copies about 10%.

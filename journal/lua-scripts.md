@@ -60,7 +60,7 @@ The target was 0.7 at least, so two mixes miss it. Write p99 exceeded 500 ms in 
 
 - In `script-many`, functions of Lua and of scripts take 14% of the samples, and `memmove`, which includes the image, 8%. The rest is spread over the engine and store (17%), the kernel (12%), commands (12%), the server (8%) and libraries.
 - In `script-large` they take 10%. Searching and changing the tree takes 30%, and cloning and dropping its branches 24%: each write copies its path, because the request may still fail.
-  Without a script, `add-large` took 11.4 µs against Valkey's 4.6 in one run here, which is the same ratio. An undo log for pages would remove the copies; it was not tried.
+  Without a script, `add-large` took 11.4 µs against Valkey's 4.6 in one run here, which is the same ratio. [Patches that wait](collections.md#reading-a-change-before-it-applies) later removed most copies.
 - Adding `KEYS` and `ARGV` rehashed the globals, 3% of the samples. The image now has their entries. That gain was not measured by itself.
 
 ## Tests

@@ -23,10 +23,30 @@ A merged log changes no record and no run: its batches merely stay unflushed for
 The flush follows once the other log bytes, with those of edits counted four times, reach the size of the changed large values. So the three whole copies of a period (log, first merged log, run) cost a bounded multiple of
 the namespace's changes. It also follows at 64 merged logs, at 64 KiB of their digests, when unflushed rows take a third of their memory, and after a minute or two without writes.
 
+## Result
+
+`python3 -m benchmarks.commands.large_values`: one node of 4 GiB on one core of a busy machine, the direct port, and the stand-in at `s3` latency. The later build had no link-time optimization.
+Figures are for each change, and the CPU time includes the node's idle work. The `zadd` rows are single runs. Those of 1,000 s include a whole period of 64 merges, and the flush of the initial load.
+
+| Workload | Build | Log bytes | Flush bytes | Compaction bytes | CPU µs |
+|---|---|---|---|---|---|
+| `zadd --keys 60`, 1,000/s | Before, 120 s | 18,239 | 18,183 | 7,521 | 235 |
+| | Merged logs, 120 s | 4,085 | 2,002 | 0 | 107 |
+| | Merged logs, 1,000 s | 1,111 | 514 | 274 | 101 |
+| `zadd --keys 3 --rate 100` | Before, 120 s | 9,293 | 9,189 | 1,711 | 536 |
+| | Merged logs, 1,000 s | 682 | 275 | 154 | 656 |
+| `hset --keys 3000 --members 1000`, three alternating runs of 30 s | 0.2.0 | 5,416-5,638 | 5,576-6,517 | 0 | 98, 95, 76 |
+| | Merged logs | 2,901 | 0 | 0 | 83, 111, 73 |
+
+The `hset` runs end before the postponed flush, so they understate the later build's cost. The slowest unrelated read of the long run with 60 windows took 1.1 s, while other benchmarks shared its core; it was not traced.
+The time of a takeover without a replica was not measured.
+
+1,620 simulation seeds with `--merged-logs` passed, with ingests, erase blocks, scripts, replicas or snapshots.
+
 ## What the design had to handle
 
 - The digest of a log can move into a later log. A merged log has the number of its last batch, and must not get that batch's digest, which would hide its other keys from the damage.
-- The restoration of a lost log finds a base by its batch. Without the range in the merged log's metadata, it applied a later edit to an older version, and a sliding window has a constant length, so no check would have failed.
+- The restoration of a lost log finds a base by its batch. Without the range in the merged log's metadata, it would apply a later edit to an older version, and a sliding window has a constant length, so no check would fail.
 - A replica that has applied only part of a merged log cannot be promoted.
 - Wrong guess: only paged or edited versions need to count as large. A wide hash is logged whole before it is paged, so that copy counted as a change, and no hash was ever merged. The tests found it.
 

@@ -78,8 +78,48 @@ Another benchmark ran beside them and the host was contended, so only the compar
 
 So the one virtual disk delays other processes too at this load, and without it the cores are nearly saturated. Single slow fetches were not traced.
 
+## With replicas
+
+Seed 0 at 460,000 operations/s on the direct port, after 5 s of warm-up. Single runs of 12 s on an idle machine with 32 AMD EPYC cores:
+
+| Variant | Fetch p50, ms | p99 | The median second's p99 | Cores, of 6 |
+|---|---|---|---|---|
+| Defaults, two runs | 1.9, 2.2 | 54, 120 | 20, 16 | 5.4, 5.4 |
+| Defaults at 300,000 operations/s | 1.2 | 17 | 13 | 5.2 |
+| Without standbys | 0.8 | 27 | 1.7 | 4.7 |
+| With standbys, and all rows in RAM | 0.7 | 1.7 | 1.6 | 3.7 |
+
+Without standbys only the first two seconds were slow, for an unknown reason. With them, the caches made 8,900 maintenance operations a second, each on a thread that shares an event loop's core.
+A standby appended each newly read row within 100 ms, to one of hundreds of files, by a read and a write, and also if the file had that row. Each new segment's file was written twice, and then appended to.
+
+Now the files take turns at 100 a second, a cached row only gets its level, and a new file takes its metadata along. The logs of a small cache may also hold four times as many entries before a merge. These were measured only together:
+
+| For three nodes | Before | After |
+|---|---|---|
+| 460,000 operations/s: maintenance operations/s | 8,902 | 1,016 |
+| SSD writes, MB/s | 68 | 20 |
+| Write p99, ms | 1,061, 649 | 284 |
+| 60,000 operations/s on three shared cores: maintenance operations/s | 9,420 | 702 |
+
+**That did not bring the fetch p99 to 5 ms, and no run shows a gain in it.** The later runs differ in two more ways: their build also has replica reads, and other benchmarks used the other 18 cores, during which Valkey's CPU time varied by 70%.
+The first, with 5 s of warm-up, had a p99 of 323 ms: two seconds with a mean disk read of 1.2 to 1.7 ms, and then 14 to 29 ms with saturated loops. [The others](../docs/performance.md#hot-rows-on-ssd-beside-writes) were sampled from `/proc` each second; single fetches were not traced.
+
+| Run | Its slowest seconds | Cause |
+|---|---|---|
+| Seed 0 for 75 s, whose seconds had a p99 of 3 to 333 ms | A loop ran for 88 to 95% of the time, and one waited for a core for 11 to 30%. The worst four had mean disk reads of 0.5 to 1.2 ms, against 0.36 in the median second | No spare CPU time. The nodes used 5.5 cores, 1.2 of them in control and background tasks, so a slow moment of the disk builds a queue |
+| Seed 0 on the endpoint | The least busy loop ran for 79 to 92% | The same, with 0.4 cores more |
+| Seeds 301 and 303 | The busiest loop ran for 83 to 94%, and the least busy one for 37 to 61% | Skewed keys or connections saturate one loop |
+| Seed 302 | 82,000 to 108,000 disk reads/s of 1 to 2 ms each | The one disk of all three nodes is at [its limit](direct-ssd-reads.md#roofline) |
+
+In the 75 s, slices of over 1 ms took about 3 s of the six loops' 450, and at most 10 ms each. So they are not the cause.
+The remaining gain is in CPU time: a disk read costs about 20 µs here, estimated from the runs in RAM. No roofline ran beside these runs.
+
 ## Fifteen minutes
 
 `tierkv bench tiers --direct --steady-phases 15 --duration 60s --backfill-size 0` ran once at `40479ef6`. All its processes shared four cores and the disk of a busy machine. No request failed.
 Disk reads stayed at 88 to 90 for each fetch, and SSD writes at 0.38 to 0.43 TB per node and day after the first minute. A minute's p99 was 5 to 110 ms, against the roofline's 3 to 48; the median ratios were 1.79 at p50 and 1.21 at p99.
 The nodes bypassed the disk 26 times, and the last minute still had no store read.
+
+The same command ran near `57b9bbad` on three shared cores of a busy machine, without link-time optimization. No request failed, disk reads stayed at 88 to 92 for each fetch, and SSD writes at 0.38 to 0.46 TB per node and day after the first minute.
+A minute's p99 was 8 to 257 ms, against the roofline's 3 to 75; the median ratio at p50 was about 2.1. In six minutes 0.02 to 0.64% of the reads used the store, and in the other nine at most 0.002%.
+Builds shared that disk, so we suspect bypasses, but the run did not record them. No run of this length has had an idle machine.
