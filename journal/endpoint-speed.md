@@ -36,7 +36,7 @@ Seed 0 at 300,000 operations/s and 88% CPU, on a shared Intel Xeon machine, befo
 | TLS of the links, with its copies | 5% | No |
 
 No function has more than 4%. If forwarding cost only its sockets and TLS, the endpoint would need about 77% of this time, and that is the roofline of this design.
-The p99 stays near 2 ms up to 75% CPU and passes 5 ms near 90%, so capacity follows CPU time per operation.
+Without terms, the p99 stays near 2 ms up to 75% CPU and passes 5 ms near 90%, so capacity follows CPU time per operation.
 
 ## Changes
 
@@ -64,3 +64,21 @@ The commit "Try receiving on peer links at each checkpoint" has the code. Seed 1
 
 The guess was wrong: below saturation an iteration is short, and at saturation the queue is the delay. On a saturated machine, a control share of 10% or turns of at most 300 µs only slowed the writes.
 Reading writers' sockets every 12 ms instead of 4 saved 4% of the CPU time on seed 1 and nothing on seed 0. It would also widen the uncertainty of each write's arrival time, so it was dropped.
+
+## Results at `7a9fe061`, and what is not explained
+
+Server CPU time for each fetch, in µs, with a review's closed loop of 64 fetches and 0.15 writes per read. The servers shared six cores. The host was overloaded in the first of three runs, in which the generator also lost its connections on 40 nodes.
+
+| Nodes and rows | Endpoint | Valkey Cluster | Ratio | In the review, for 0.2.0 |
+|---|---|---|---|---|
+| 3 and 200 | 1,517, 1,175, 1,181 | 1,199, 1,160, 1,129 | 1.27, 1.01, 1.05 | 2.2-2.5 |
+| 40 and 20 | 3,704, 2,924 | 781, 614 | **4.7, 4.8** | 4.0-5.6 |
+| The same, with three entry nodes | 9,776, 1,791, 1,560 | | 2.3, 2.5 without the first | |
+
+On 40 nodes the rewrite gained nothing. The network namespace was shared, so these runs have no message counts; an earlier one had 48 TCP messages and 28 datagrams for each fetch, against about 41 messages for Valkey.
+Its profile is flat, with 36% in the kernel and cold CPU caches throughout. Only fewer entry nodes helped. Those also owned namespaces; `entry_only` nodes and fewer entry threads were not measured.
+An idle node took 10.4 ms of CPU time a second in one run of 25 nodes, half of it for failure detection.
+
+**The direct port lost 45% of the capacity of 0.2.0, and no profile at that rate explains it yet.** At 270,000 operations/s it needs 11 to 16% more CPU time on seed 0, and 11 to 41% more on seed 2001.
+The feed and the replicas had 15% of one profile. The rest is probably [the wait for marked batches](waits-for-marked-batches.md), which grows with the loop's iterations and so ends the search early.
+A capacity search with `TIERKV_STANDBY_INTERVAL=0s` would separate those from the other changes since 0.2.0.
