@@ -90,6 +90,10 @@ impl Tree {
         self.source.is_unpinned.store(true, std::sync::atomic::Ordering::Relaxed);
     }
 
+    pub fn is_unpinned(&self) -> bool {
+        self.source.is_unpinned.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
     pub fn get_manifest(&self) -> TreeManifest {
         TreeManifest {
             runs: self.runs.iter().map(|run| run.to_info()).collect(),
