@@ -5,7 +5,9 @@ use std::time::Duration;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::time::Instant;
 
-use super::{Access, CommandNumber, IN_PLACE, Pipeline, Refusal, Slot, State};
+use super::{
+    Access, Command, CommandNumber, Destination, IN_PLACE, Pipeline, Refusal, Slot, State,
+};
 use crate::failure::Failure;
 
 const ROUTE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -16,6 +18,8 @@ const RESPONSE_GRACE_PERIOD: Duration = Duration::from_millis(130);
 /// The same past `CLIENT READTIMEOUT`, and for each link's first late attempt behind a read that has timed out.
 /// Two round trips are added to both.
 const CLIENT_GRACE_PERIOD: Duration = Duration::from_millis(9);
+/// The round trips of a busy or new link extend `read_timeout` by at most this, so a read ends within 2 s.
+const MAX_TRANSIT_TIME: Duration = Duration::from_millis(20);
 /// Attempts that find no owner belong to one period unless they are this far apart.
 const MAX_RETRY_GAP: Duration = Duration::from_millis(500);
 /// A late read may need one more attempt each to learn its epoch, its reply size and the witnesses.
@@ -31,6 +35,14 @@ impl Slot {
             self.backoff_count += u8::from(backoff < MAX_BACKOFF);
             now + backoff
         })
+    }
+}
+
+impl<T> Command<T> {
+    /// A read behind a refused one of its slot has waited too, without a refusal of its own.
+    #[inline]
+    pub fn has_waited(&self, now: Instant) -> bool {
+        self.refusal.is_some() || now > self.admission_time + ROUTE_GRACE_PERIOD
     }
 }
 
@@ -134,17 +146,38 @@ impl<T> Pipeline<T> {
         };
         let start_time = self.get_start_time(self.first_number + index as u64);
         let Some(stream) = stream else { return Some(start_time + timeout + grace_period) };
-        let deadline = if stream.has_write || command.state == State::Waiting {
-            start_time.max(stream.progress_time) + timeout + grace_period
-        } else if self.route_failure_time.is_some() && !stream.has_progress {
-            if self.silent_link_ids.contains(&stream.link_id) {
-                return Some(start_time + timeout + grace_period + 2 * stream.round_trip_time);
-            }
-            (start_time + timeout + grace_period).max(stream.progress_time + CLIENT_GRACE_PERIOD)
+        let transit_time = 2 * stream.round_trip_time;
+        let max_transit_time =
+            if grace_period == CLIENT_GRACE_PERIOD { transit_time } else { MAX_TRANSIT_TIME };
+        let deadline = start_time + timeout + grace_period + transit_time.min(max_transit_time);
+        let progress_timeout = if stream.has_write || command.state == State::Waiting {
+            timeout + grace_period
+        } else if self.route_failure_time.is_none() || stream.has_progress {
+            grace_period
+        } else if self.silent_link_ids.contains(&stream.link_id) {
+            return Some(deadline);
         } else {
-            stream.progress_time.max(start_time + timeout) + grace_period
+            CLIENT_GRACE_PERIOD
         };
-        Some(deadline + 2 * stream.round_trip_time)
+        Some(deadline.max(stream.progress_time + progress_timeout + transit_time))
+    }
+
+    /// Returns whether an attempt of command `number` at `destination` would time out at once. Its
+    /// stream would still occupy the owner.
+    #[inline]
+    pub(super) fn is_attempt_overdue(
+        &self,
+        number: CommandNumber,
+        destination: Destination,
+        read_timeout: Duration,
+        now: Instant,
+    ) -> bool {
+        self.silent_link_ids.contains(&destination.link_id)
+            && self.get_command(number).access == Access::PlainRead
+            && now >= self.get_read_deadline(number, read_timeout) + RESPONSE_GRACE_PERIOD
+            && !self.streams.iter().any(|(_, stream)| {
+                stream.link_id == destination.link_id && (stream.has_progress || stream.has_write)
+            })
     }
 
     /// Fails the leading reads whose owners have not answered in time.

@@ -192,8 +192,12 @@ impl<T> Pipeline<T> {
         } else if is_joining {
             Ok((stream_index, epoch))
         } else {
-            (environment.find_destination(slot_number, access))
-                .map(|destination| (self.find_stream(number, destination, now), destination.epoch))
+            let (destination, timeout) =
+                (environment.find_destination(slot_number, access), environment.get_read_timeout());
+            if destination.is_ok_and(|found| self.is_attempt_overdue(number, found, timeout, now)) {
+                return Err(Failure::Overdue);
+            }
+            destination.map(|found| (self.find_stream(number, found, now), found.epoch))
         };
         match target {
             Ok((stream_index, epoch)) => {

@@ -192,7 +192,7 @@ fn describe_command(
     let part = &command.payload;
     let get_timeout_us = |deadline: Instant| (deadline - now).as_micros() as u64;
     let mut load_deadline = part.load_deadline;
-    if command.access == Access::PlainRead && command.refusal.is_some() {
+    if command.access == Access::PlainRead && command.has_waited(now) {
         let read_timeout = server.config.read_timeout.get();
         let deadline = Some(pipeline.get_read_deadline(number, read_timeout));
         load_deadline = load_deadline
