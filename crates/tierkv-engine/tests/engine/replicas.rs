@@ -179,6 +179,19 @@ async fn purge_frees_the_dead_rows_of_a_replica_and_closes_one_that_is_behind() 
     assert!(count_rows_after_purge(false).await >= 3 && count_rows_after_purge(true).await >= 3);
 }
 
+struct AgreeingWitnesses;
+
+#[async_trait::async_trait]
+impl tierkv_engine::CommitWitnesses for AgreeingWitnesses {
+    async fn confirm_epochs(&self, _: &[Arc<tierkv_engine::Namespace>]) -> bool {
+        true
+    }
+
+    async fn end_term(&self, _: tierkv_format::NamespaceId, _: &tierkv_format::Term) -> bool {
+        true
+    }
+}
+
 /// Returns whether the successor reads a key whose load from a deleted table its replica has begun.
 async fn read_beside_replica_load() -> bool {
     let create_rule = |fault| FaultRule::new(fault).with_method(Method::Get).with_key("/table/");
@@ -191,6 +204,8 @@ async fn read_beside_replica_load() -> bool {
         owner.namespace.flush_memtable().await.unwrap();
     }
     let mut standby = Standby::follow_owner(&cluster, &owner).await;
+    let witnesses: Arc<dyn tierkv_engine::CommitWitnesses> = Arc::new(AgreeingWitnesses);
+    owner.engine.set_commit_witnesses(Arc::downgrade(&witnesses));
     owner.namespace.open_term(NamedProcess::default()).await.unwrap();
     sleep_seconds(1).await;
     standby.pause_feed();

@@ -51,12 +51,13 @@ impl<T> Pipeline<T> {
     pub fn get_start_time(&self, number: CommandNumber) -> Instant {
         let command = self.get_command(number);
         let slot = &self.slots[&command.slot];
-        let Some(mut time) = slot.resume_time else { return command.admission_time };
-        // A wait for credit does not restore the time that passed without an owner.
+        let Some(time) = slot.resume_time else { return command.admission_time };
+        // A wait for credit restores nothing once the command has lacked an owner for longer than a planned move.
         if slot.is_resumed_by_credit
             && let Some(period) = &self.unrouted_period
+            && period.end > period.start.max(command.admission_time) + ROUTE_GRACE_PERIOD
         {
-            time -= period.end.min(time) - period.start.max(command.admission_time);
+            return command.admission_time;
         }
         time.max(command.admission_time)
     }

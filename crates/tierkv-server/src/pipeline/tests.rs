@@ -274,7 +274,7 @@ fn write_that_finds_no_owner_fails_the_later_writes_until_its_reply() {
 
 #[test]
 fn wait_for_credit_does_not_restore_the_time_without_an_owner() {
-    for unrouted_ms in [0, 1000] {
+    for (unrouted_ms, expected_ms) in [(0, 0), (1000, 1210)] {
         let mut run = Run::new(0, 0.0, 1 << 20);
         run.add_command(0, Access::PlainRead);
         let mut refuse_after = |delay_ms, refusal| {
@@ -287,7 +287,7 @@ fn wait_for_credit_does_not_restore_the_time_without_an_owner() {
         refuse_after(200, Refusal::NoCredit { reply_bytes: 1024 });
         run.pipeline.dispatch_commands(&mut run.node);
         let elapsed = run.node.now - run.pipeline.get_start_time(0);
-        assert_eq!(elapsed, Duration::from_millis(unrouted_ms));
+        assert_eq!(elapsed, Duration::from_millis(expected_ms));
     }
 }
 
