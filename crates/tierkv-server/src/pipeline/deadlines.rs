@@ -51,15 +51,18 @@ impl<T> Pipeline<T> {
     pub fn get_start_time(&self, number: CommandNumber) -> Instant {
         let command = self.get_command(number);
         let slot = &self.slots[&command.slot];
-        let Some(time) = slot.resume_time else { return command.admission_time };
-        // A wait for credit restores nothing once the command has lacked an owner for longer than a planned move.
-        if slot.is_resumed_by_credit
-            && let Some(period) = &self.unrouted_period
-            && period.end > period.start.max(command.admission_time) + ROUTE_GRACE_PERIOD
-        {
-            return command.admission_time;
-        }
-        time.max(command.admission_time)
+        let resume_time = (slot.resume_time)
+            .filter(|_| !(slot.is_resumed_by_credit && self.has_waited_for_failover(command)));
+        resume_time.map_or(command.admission_time, |time| time.max(command.admission_time))
+    }
+
+    /// Returns whether `command` has lacked an owner for longer than a planned move. Neither a wait for
+    /// credit nor the progress of its stream then extends its timeouts.
+    #[inline]
+    fn has_waited_for_failover(&self, command: &Command<T>) -> bool {
+        self.unrouted_period.as_ref().is_some_and(|period| {
+            period.end > period.start.max(command.admission_time) + ROUTE_GRACE_PERIOD
+        })
     }
 
     pub(super) fn extend_unrouted_period(&mut self, now: Instant) {
@@ -153,6 +156,8 @@ impl<T> Pipeline<T> {
         let deadline = start_time + timeout + grace_period + transit_time.min(max_transit_time);
         let progress_timeout = if stream.has_write || command.state == State::Waiting {
             timeout + grace_period
+        } else if stream.has_progress && self.has_waited_for_failover(command) {
+            return Some(deadline);
         } else if self.route_failure_time.is_none() || stream.has_progress {
             grace_period
         } else if self.silent_link_ids.contains(&stream.link_id) {

@@ -38,7 +38,17 @@ fn node_stays_within_its_limit_under_load_and_in_an_outage() {
     cluster.store.set_faults(json!([{"fault": "unavailable"}]));
     client.retried_codes.clear();
     let replies = client.run_commands(&create_writes(0..30_000));
-    assert_eq!(replies.last().unwrap().get_error_code(), Some("OOM"));
+    // Once a commit has timed out, the rest of one pipeline is too old, so only further ones fill the queue.
+    assert!(matches!(replies.last().unwrap().get_error_code(), Some("OOM" | "UNAVAILABLE")));
+    for start in (0..30_000).step_by(1000) {
+        let mut client = cluster.create_client();
+        client.retried_codes.clear();
+        let replies = client.run_commands(&create_writes(start..start + 1000));
+        assert!(replies.iter().all(|reply| reply.get_error_code().is_some()));
+        if start == 29_000 {
+            assert_eq!(replies[0].get_error_code(), Some("OOM"));
+        }
+    }
     let peak_kib = read_peak_resident_kib(&cluster);
     assert!(peak_kib <= LIMIT_KIB, "peak resident memory is {peak_kib} KiB");
     cluster.kill_all_nodes();
