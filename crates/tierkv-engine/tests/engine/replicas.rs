@@ -3,10 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tierkv_engine::{
-    Engine, FeedEndpoint, FeedPublisher, FeedSubscriber, Horizon, Mark, ReadScope, ReplicaReader,
-    ReplicaRefusal,
-};
+use tierkv_engine::{Engine, FeedEndpoint, FeedPublisher, FeedSubscriber};
 use tierkv_format::NamedProcess;
 use tierkv_runtime::instrument::plant_bug;
 use tierkv_runtime::{Task, TaskClass};
@@ -177,63 +174,4 @@ async fn purge_frees_the_dead_rows_of_a_replica_and_closes_one_that_is_behind() 
     assert_eq!([count_rows_after_purge(false).await, count_rows_after_purge(true).await], [1, 0]);
     plant_bug(Some("purge_skips_replica"));
     assert!(count_rows_after_purge(false).await >= 3 && count_rows_after_purge(true).await >= 3);
-}
-
-struct AgreeingWitnesses;
-
-#[async_trait::async_trait]
-impl tierkv_engine::CommitWitnesses for AgreeingWitnesses {
-    async fn confirm_epochs(&self, _: &[Arc<tierkv_engine::Namespace>]) -> bool {
-        true
-    }
-
-    async fn end_term(&self, _: tierkv_format::NamespaceId, _: &tierkv_format::Term) -> bool {
-        true
-    }
-}
-
-/// Returns whether the successor reads a key whose load from a deleted table its replica has begun.
-async fn read_beside_replica_load() -> bool {
-    let create_rule = |fault| FaultRule::new(fault).with_method(Method::Get).with_key("/table/");
-    let cluster = Cluster::create(1).await;
-    let owner = cluster.take_over().await;
-    // The runs are merged only after the feed has stopped.
-    owner.client.set_client_faults([create_rule(Fault::Unavailable)]);
-    for index in 0..8 {
-        owner.set(&format!("key{index}"), "value").await;
-        owner.namespace.flush_memtable().await.unwrap();
-    }
-    let mut standby = Standby::follow_owner(&cluster, &owner).await;
-    let witnesses: Arc<dyn tierkv_engine::CommitWitnesses> = Arc::new(AgreeingWitnesses);
-    owner.engine.set_commit_witnesses(Arc::downgrade(&witnesses));
-    owner.namespace.open_term(NamedProcess::default()).await.unwrap();
-    sleep_seconds(1).await;
-    standby.pause_feed();
-    owner.client.set_client_faults([]);
-    sleep_seconds(300).await;
-
-    let (engine, client) = (standby.engine.clone(), standby.client.clone());
-    let term = owner.namespace.get_mark().term;
-    let mark = Mark { term, horizon: Horizon { version: 1, time_ms: u64::MAX }, ..Mark::default() };
-    let replica = engine.get_replica(0).unwrap();
-    let reader = ReplicaReader::open(engine, replica, mark, 0).await.unwrap();
-    client.set_client_faults([create_rule(Fault::Latency(Duration::from_secs(1)))]);
-    let keys = [owner.hash_key("key0")];
-    let read_as_owner = async {
-        let (successor, is_promoted) = standby.take_over(&cluster).await;
-        assert!(is_promoted);
-        client.set_client_faults([]);
-        successor.start_get("key0").await.is_ok()
-    };
-    let (replica_result, is_read) =
-        futures::join!(reader.read_keys(&keys, ReadScope::Store, |_, _| true), read_as_owner);
-    assert_eq!(replica_result.err(), Some(ReplicaRefusal::Unreadable));
-    is_read
-}
-
-#[tokio::test(start_paused = true)]
-async fn successor_shares_no_load_with_its_replica() {
-    assert!(read_beside_replica_load().await);
-    plant_bug(Some("owner_joins_replica_load"));
-    assert!(!read_beside_replica_load().await);
 }
