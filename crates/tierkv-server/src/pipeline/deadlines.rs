@@ -56,12 +56,12 @@ impl<T> Pipeline<T> {
         resume_time.map_or(command.admission_time, |time| time.max(command.admission_time))
     }
 
-    /// Returns whether `command` has lacked an owner for longer than a planned move. Neither a wait for
-    /// credit nor the progress of its stream then extends its timeouts.
+    /// Returns whether `command` has shared a period without an owner that is longer than a planned move.
+    /// Neither a wait for credit nor the progress of its stream then extends its timeouts.
     #[inline]
     fn has_waited_for_failover(&self, command: &Command<T>) -> bool {
         self.unrouted_period.as_ref().is_some_and(|period| {
-            period.end > period.start.max(command.admission_time) + ROUTE_GRACE_PERIOD
+            period.end >= command.admission_time && period.end > period.start + ROUTE_GRACE_PERIOD
         })
     }
 
