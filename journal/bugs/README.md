@@ -9,6 +9,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | open | K7b | [In an outage, cached reads end if an owner and its witnesses are all paused for 3 s](pause-in-outage-ends-cached-reads.md) |
 | open | q-tools-3 | [A CSV file with a permutation of its header as a row could not be imported](import-refuses-permutation-of-header.md) |
 | open | q-tools-6 | [Nodes of `6855737` that stop in an outage, and return upgraded, make erasure wait for an operator](upgrade-after-outage-delays-erasure.md) |
+| open | request-path-792 | [Reads of a long pipeline fail late while two nodes lose each other repeatedly](late-read-errors-in-repeated-isolation.md) |
 | open | simulation-1599 | [Lost segments in dozens of runs stop the writes of their namespace](many-damaged-runs-stop-writes.md) |
 | open | test-core-8 | [An outage during the commit of a bulk import ends the reads of rows that only RAM cached](outage-during-ingest-commit.md) |
 | open | tiers-5 | [On a cold node, one lost small segment makes most of its namespace `CORRUPT`](lost-segment-hides-older-keys.md) |

@@ -33,3 +33,10 @@ Nothing was changed for the read.
 ## Cost
 
 On a store that throttles every request, a takeover or a tool that reads logs reports its failure after 120 s instead of about 30 s.
+
+## After the rewrite of the request path
+
+With 40 nodes on 32 saturated cores and 100,000 reads/s through the endpoint, the slowest read took 2.8 and 3.1 s, just after the takeovers. The three-node check gave 1.95 to 2.37 s.
+Timings at the entry node showed reads that had lacked an owner, and whose deadline each outcome of an earlier read in their stream then extended by 130 ms. Such reads now have a fixed deadline, which a wait for credit does not restart either.
+Three of four three-node runs then gave 1.94 s, and one 2.07 s. Passing the remaining time to the owner for more reads, and capping the allowance for round trips, had no visible effect by themselves.
+Owners still often leave these reads unanswered until the entry node's deadline; that is not traced. The run of 40 nodes was not repeated.
