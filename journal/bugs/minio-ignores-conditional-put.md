@@ -17,7 +17,7 @@ That release skips `If-Match` and `If-None-Match` if it cannot read the object's
 
 A fence is sent only after a HEAD request finds the object absent.
 
-[Rule M4](../../docs/design/protocol.md#swapping-the-manifest): after its swap, an owner asks its witnesses as for a read. If no quorum answers within 100 ms, it swaps the namespace's manifest once more,
+[Rule M4](../../docs/design/protocol.md#manifests): after its swap, an owner asks its witnesses as for a read. If no quorum answers within 100 ms, it swaps the namespace's manifest once more,
 which an activation excludes. After a stream's commit, a HEAD request that finds no claim suffices; swaps there delayed the failover of a cut-off node by about 0.3 s. A successor checks its claim and the seal after the revocation, so it finds every commit that the witnesses confirmed.
 
 Before that second swap, and after an activation, a node also looks for a later manifest in the other object. That covers a store which ignores every condition of one node.
