@@ -131,3 +131,18 @@ Each cell is one run of 10 to 20 s without an error. The 0.2.0 release and a tes
 | A stream that starts after its keys' deletes | 123 / 210 | 128 / **540** |
 
 One error is new. Clients that connected, sent `SET` and closed their sending half 1 s after the key's delete were refused, 30 of 30; after a `PING`, none was.
+
+## Cases that remain
+
+A node **cannot recognize** an abandoned write in these cases:
+
+- Without TLS, the FIN is lost, the write is no transaction, and neither a missing segment nor a partial request follows it. Without a sign of packet loss, a partial request counts for 1 s.
+- The FIN is lost, and the command is `FLUSHALL`, or an `EXPIRE` whose connection has just written the row.
+- The FIN is lost, the write follows no idle time, and it starts within 64 ms of the client's last input or acknowledgement.
+- The FIN is lost, and an earlier check has already sent the one byte of the next TLS record.
+
+Behind a proxy without the shipped settings, A8 does not cover a later overwrite or `EXPIRE`, nor heavy packet loss, which delays the close further. A `write_timeout` below 500 ms shortens the 250 ms to half of it.
+The 500 ms count from the node's last reply, so a client with several unanswered writes needs `write_timeout` more. The later part of a pipeline is not covered
+if it arrives over 250 ms after an answered part, or after the reply to a handshake that the client did not await.
+If the write precedes its connection's first reply, the delete must also be under 60 s old, and among the current owner's last 100,000 or so writes; a smaller `write_queue_limit` lowers that number.
+A client library that resends a write is not covered on any path.

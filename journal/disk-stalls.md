@@ -66,3 +66,16 @@ The rest are single runs on a busy machine, the first three with a backfill. Thr
 
 Failures a minute after a stall did not recur in three runs of the old code, and the run that had them left no logs. In each, the store reads lasted to the end, up to 75 s after the stall.
 That run had its sweeps turned off, so nothing reloaded its lost rows, and up to 13% CPU steal. We infer that the store reads kept its cores saturated.
+
+## Conditions
+
+| Condition | Effect |
+|---|---|
+| A corrupt page or an I/O error | That read uses the store |
+| A read takes 50 ms | It takes the first answer of the store or the disk, within `read_timeout` (`tree/stalled_lookup.rs`) |
+| A quarter of the reads take over 20 ms | All reads do that, and only probes reach the disk. Compaction waits for the rows' levels for up to 30 s, unless writers or an erasure would wait for it |
+| Over 2,048 reads and 200 ms of work are queued | Further fetches get `UNAVAILABLE` |
+| Writes fall behind | Unread rows are not cached. Below about 30 MB/s, nothing waits for the disk |
+| The file system is full | The cache shrinks by an eighth for ten minutes |
+| The directory is deleted | Nothing new is cached until a restart |
+| It cannot be locked or read at the start | The node does not start, because it could not recognize a restored bucket |

@@ -66,3 +66,13 @@ only those with a new orphan, which makes four rounds.
 
 Deleting by number at first removed fences too, whenever a later listing was slow. Now only the collection that marks a stream as collected does it.
 Its test also found that no receipt ever completed while removing a cycle's copies took longer than the time to the next merge, which restarted the confirmation.
+
+## Rare causes of a late receipt
+
+| Cause | Remedy |
+|---|---|
+| A restore has lost registrations | Destroy the files of every cache directory that no registered node uses, also of nodes that have not returned. Then run `node forget --former-caches` for each node that `tierkv status` names |
+| The bucket was restored, and the copy may hold erased objects | Wait for the cycle that starts at once. Until it ends, the erasure lag counts from 1970 |
+| The deadline was shortened after the start of a bulk import that did not commit | Wait until a sixteenth of the former deadline after that start |
+| A damaged log was restored during a merge, and has an expiring row of a key that may have been erased | Repeat `ERASE`, or wait until that row has expired |
+| The owner's log names an object that `has a later epoch` | A failed repair of an earlier release left it. Delete it |

@@ -38,3 +38,13 @@ Each of the 20 new process tests fails against the 0.1.0 binary. Of 174 variants
 and date spellings), each was stored as written or refused with a message. A spreadsheet's `Total` row becomes a key, since nothing distinguishes it from data.
 
 The import rate was not measured after these changes. `benchmarks/import/compare.py` measures it.
+
+## Limits
+
+- Decimal numbers in names sort by value, and UUIDs and hexadecimal numbers of one width by byte. Where that is ambiguous, as for `09` and `0a`, the import asks for `--name-order`.
+- To decide whether a concurrent write's TTL can have elapsed, a key's or field's TTL is rounded down to 0, 30 minutes, 12 hours or 6 days, and counts from the start of the import.
+- Each write of a client adds a 48-byte ledger entry, or two with a TTL below 7 days, until the import finishes; after an abandoned one, for `request_id_retention` plus a day.
+- An import does not resume with another release of tierkv, after a `FLUSHALL`, a rollback or dropped damage, or if it was killed before all owners recorded its concurrent writes. Delete the state file to start again.
+- In its own cluster, only the deletes after a file's snapshot drop its rows. If a file has several snapshots or is of an earlier release, or `--bulk` reads other sources beside it, earlier deletes can drop rows too; any dropped row or field then makes the exit status 1.
+- A row that has expired writes nothing. So without `--bulk`, an export with expiring rows must be the first source of its import.
+- If a namespace takes longer than `gc_grace` and compaction deletes its objects, an export without `--snapshot` continues in a newer state. It switches between two slots, so no transaction is split.

@@ -40,3 +40,11 @@ the last changes were copied 0.7 s after the writer ended. Comparing the 2.8 mil
 
 An independent check found three faults in the first version: an older copy stayed if a TTL ended between the read and the import, a hash that became a string stopped the tool,
 and `--resume` from an empty source removed every key.
+
+## Which removals count as deletes
+
+- A removal of unknown cause counts as a delete: a key that `--resume` removes, or that expires before its shortened TTL is copied. An `HDEL` counts for the whole key if the copy loses none of its fields, or if a field of the hash expires at about the same time.
+  So does the removal of a member from a collection that is also trimmed, and any command that empties a collection.
+- Without the source's events, expired keys count as deleted, and a key that is deleted and at once written again does not.
+
+[The bug report](bugs/migration-records-false-deletes.md) has the reasons.

@@ -96,3 +96,19 @@ A backfill is now [limited](backfill-isolation.md). The other cases, one run eac
 | Paused readers | 22,000 writes/s against 24,700-28,800 without them |
 | Complete fetches at one and five times the capacity | 80 and 102 from the store, 2,538 and 2,660 from the SSD. At 50 times, 1,841 from the SSD |
 | Large uploads of one node hang, and small ones succeed | It hands over, `/readyz` answers 503, and none of 150,000 writes fails |
+
+## Limits of a connection
+
+| For one connection | Beyond it |
+|---|---|
+| 32,768 unanswered commands or 64 MiB of them; 512 loading keys or forwarded reads; 256 MiB of input | The node stops reading |
+| 8 MiB of unread or expected replies, or an eighth of `client_buffer_limit` | The node stops running commands. On the endpoint, a write with a small reply among the next 500 still runs, unless earlier reads of its slot exceed a quarter of the client buffers |
+| 30 s without progress in a request or in reading replies | The connection closes. Idle ones stay open |
+| 64 MiB of queued commands, or of watched keys | The transaction fails |
+
+If a client that has written fills its buffers and reads nothing for 1 s, every further command gets `OOM`. The connection closes once the client has all replies, so that its library resends nothing.
+
+An idle connection frees its buffers after 1 s. The limits tighten as `client_buffer_limit` fills. On the endpoint, over 64 KiB of watched keys get `OOM` once the owner has used half of it. Above three quarters of it, a connection with more than its share is slowed, and closed after 1 s without progress. At the limit, large requests and replies get `OOM`; a read of cached rows first waits for up to `read_timeout`.
+
+- After an outage, a node answers `OOM` to writes that would wait behind its backlog. Committing that backlog uploads up to twice its size, so 1 GB within a minute needs 35 MB/s.
+- A full queue takes or refuses a write together with the `EXPIRE` directly behind it. It takes a later one until it exceeds its limit by an eighth plus 16 MiB. A crash can still separate them; only `MULTI`, `SET EX` and `HSETEX` are atomic.

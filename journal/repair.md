@@ -49,3 +49,13 @@ from the clock: microseconds since 1970. A clock that is behind only makes nodes
 
 Writing the runbook showed an error with no action: the single `cluster` object holds the hash seed, and without it no key can be
 found. `init` now writes a copy, and `repair` restores either from the other.
+
+## What a repair checks and what it cannot limit
+
+A repair gives up only what its plan lists. Before it gives anything up, it reads the damaged objects three times, checks each 404 against a listing, and downloads a temporary object beside each corrupt one.
+If those reads differ, or another read fails while the plan is applied, it exits with status 1 and leaves that namespace unchanged. Repeat it when the store is healthy.
+
+The repair of a commit stream must include every namespace that is attached to it.
+
+A segment holds its own filter. If no cache has that either, older keys in the range of a lost segment also return `CORRUPT`.
+A lost commit-stream log affects only its own keys. If the later log with the copy of its directory is lost too, all older keys of its namespaces return `CORRUPT`.

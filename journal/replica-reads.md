@@ -63,3 +63,10 @@ The wait for the end of a term is a second barrier, which hid some planted bugs 
 [Write latency does not change](feed.md#figures). With hot keys on 12 nodes of one core, `tierkv bench faults` gave a steady fetch p99 of 8 to 9 ms with terms, and 4 to 5 ms without. We suspect the owner's wait (Q3).
 Two changes shorten it, and neither is measured: a worker delivers a commit round's votes without the peer thread, and a key that only later batches write no longer waits.
 The CPU time of a replica's round is not measured by itself.
+
+## Limits
+
+The replica refuses a row with data that has expired since it last heard from the owner, or up to 3 s earlier. It refuses all rows once a queued write may be overdue because of another key, or of a TTL that is itself queued.
+So where writes use TTLs that way, it outlasts a dead owner by half of the shortest remaining TTL.
+
+A full send buffer, full memory or a differing sample discards the replica, and the next one starts at a flush, after 1 to 60 s. `standby_interval = 0` keeps none.

@@ -52,3 +52,17 @@ one out of the replay window. They now last 0.75 s after the last loss.
 | **Lost connections, and no request for any namespace, while most of the neighbors' namespaces get some** | Chosen. Hashing makes that unlikely by chance; the threshold is 0.1%, which needs three namespaces |
 
 Requiring no connection at all delayed the ejection by 5 s, for the last few of 327, and a local exporter would have prevented it. A quarter may now remain.
+
+## Thresholds
+
+A node compares itself with up to four neighbors. It hands over its namespaces and stops being a witness if,
+for 2.5 of 3 seconds, it exceeds three times their median and one of these thresholds:
+
+- a round trip of 10 ms, or 1.8% of pings lost;
+- the process stopped or throttled for a third of the time;
+- a cache disk latency of 10 ms;
+- an upload stalled for 10 s while others succeed (60 s or more if the neighbors' requests time out too).
+
+It does the same if most of its connections and all its requests vanish, or if most of up to five peers cannot forward to it. Client load and store latency do not count, because they would follow the namespaces.
+
+At most a tenth of the nodes are ejected, and none while most of its neighbors lack CPU time. A node returns after 15 normal seconds, and that time quadruples with each repeat.

@@ -70,3 +70,10 @@ One run, with the tool, three nodes and the stand-in (`s3` latency) on three sha
 - Counting concurrent writes by a second comparison missed a concurrent delete. The restore now compares digests of its records. With 2,000 damaged hashes under live increments, it listed 795 as concurrent, of which 707 were still damaged; the others were written just after the commit.
 - A restore returned rows that were dropped before its snapshot, because a batch lookup accepted every requested key in a block. The drill found that only with drops and restores on the same keys, which the simulation now has too.
 - A drop cannot be an ingest of tombstones: that takes time in proportion to the table, and a concurrent `HSET` would keep its whole row. So writes wait for one flush (J1).
+
+## Limits
+
+- A scheduled one is taken within two minutes of its ID, except in a new cluster's first half interval. If a namespace had no owner for that long, or `create` was killed, the snapshot is listed as unusable.
+- To be able to undo a restore, take a snapshot first, and restore that with `--include-absent`.
+- While a snapshot exists, each trimmed member and shortened TTL adds one or two 48-byte ledger entries.
+- A restore fails the open `WATCH`es of each namespace. So does a drop, which also holds its writes for about a second. Dropped rows count in `DBSIZE` until a merge discards them.

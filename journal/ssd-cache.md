@@ -198,3 +198,7 @@ The same model, with 95.5% of the space usable as for 1 KiB rows, and 87.5% as f
 
 No policy reaches 1.15 on both a fixed and a moving hot set, so none was built. With 200-byte rows the real cache gives 1.28 at Zipf 0.99 and 1.26 moving
 (`--value-bytes 200 --disk-mib 128 --phase-count 2 --reads-per-row 11`). In 32 MiB it gives 1.32 and 1.29, and 1.38 at Zipf 1.2.
+
+## RAM for the index
+
+The index takes RAM: 18 bits per 4 KiB, 3 bits per row, 600 bytes per file, and up to 0.05% of `disk_cache`.

@@ -11,7 +11,7 @@ A client that reconnected could try 1,000 passwords without a delay or a refusal
 
 ## Cause
 
-The limit of five attempts belongs to a connection. Without [a key file](../../docs/reference/deletion-ledger.md#the-ledger-key), the ledger key derives from the secret in the cluster record.
+The limit of five attempts belongs to a connection. Without [a key file](../../docs/guide/security.md#the-ledger-key), the ledger key derives from the secret in the cluster record.
 
 ## Fix
 

@@ -29,7 +29,7 @@ Two changes were tried, with two or three tests at a time on four cores:
 | Both | 3 of 4 |
 
 Neither was kept. With small windows, over 99% of the writes failed in the remaining runs, and [half of the thread's window](../overload.md) already delayed writes on a healthy node. Windows that shrink only while CPU time is scarce were not tried.
-A longer deadline would weaken the rule against [abandoned writes](../../docs/reference/connections.md#abandoned-writes).
+A longer deadline would weaken the rule against [abandoned writes](../../docs/reference/guarantees.md#abandoned-writes).
 
 ## Cost
 
