@@ -1,4 +1,4 @@
-"""Counts the deleted keys that abandoned writes restore through haproxy, and prints them as JSON.
+"""Prints, as JSON, the keys that are restored and the calls that time out in faults behind haproxy.
 
 Usage: unshare --net --map-root-user python haproxy_faults.py OUTPUT_DIRECTORY
 """
@@ -27,11 +27,13 @@ CONNECTION_COUNT = 45
 CLIENT_TIMEOUT_SECONDS = 5
 # A closed socket retransmits about 6.4 s after its first attempt.
 RETRANSMISSION_WAIT_SECONDS = 4
+# The shipped keepalives need 3 s.
+KEEPALIVE_WAIT_SECONDS = 5
 
 
-def drop_packets(*matches: str) -> None:
+def drop_packets(*matches: str, host: str = BALANCER_HOST) -> None:
     """Replace the packet filter. Each of `matches` is an nft expression."""
-    rules = "".join(f"ip daddr {BALANCER_HOST} {match} drop\n" for match in matches)
+    rules = "".join(f"ip daddr {host} {match} drop\n" for match in matches)
     rules += rules.replace("daddr", "saddr")
     chain = f"chain input {{\ntype filter hook input priority 0;\n{rules}}}"
     script = f"flush ruleset\ntable inet faults {{\n{chain}\n}}\n"
@@ -94,6 +96,27 @@ def count_restored_keys(case_name: str, is_close_delayed: bool) -> dict[str, int
     return {name: sum_replies("EXISTS", name) for name in PORTS}
 
 
+def does_call_time_out(client: redis.Redis) -> bool:
+    try:
+        client.ping()
+    except redis.TimeoutError:
+        return True
+    return False
+
+
+def count_timeouts_after_machine_loss() -> dict[str, int]:
+    """Each client is idle while the machine of a node disappears, and then makes one call."""
+    clients = {
+        name: [create_client(BALANCER_HOST, port) for _ in range(CONNECTION_COUNT)]
+        for name, port in PORTS.items()
+    }
+    assert all(client.ping() for name in PORTS for client in clients[name])
+    drop_packets("ip protocol tcp", host=NODE_HOSTS[-1])
+    time.sleep(KEEPALIVE_WAIT_SECONDS)
+    with ThreadPoolExecutor(CONNECTION_COUNT) as executor:
+        return {name: sum(executor.map(does_call_time_out, clients[name])) for name in PORTS}
+
+
 def main() -> None:
     assert not subprocess.check_output(["ip", "link", "show", "up"]), (
         "this is not a new network namespace"
@@ -123,6 +146,8 @@ def main() -> None:
             balancer = cluster.spawn("haproxy", ["haproxy", "-db", "-f", config_path])
             wait_until(is_balancer_ready, "the start of haproxy")
             counts[case_name] = count_restored_keys(case_name, is_close_delayed)
+            if config == shipped_config:
+                counts["timeouts_after_machine_loss"] = count_timeouts_after_machine_loss()
             balancer.kill()
             balancer.wait()
     print(json.dumps(counts))

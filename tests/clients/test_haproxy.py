@@ -1,4 +1,4 @@
-"""Abandoned writes behind a real haproxy, with and without the settings of deploy/haproxy."""
+"""Network faults behind a real haproxy, with and without the settings of deploy/haproxy."""
 
 import json
 import os
@@ -15,7 +15,7 @@ pytestmark = pytest.mark.parametrize("port_name", haproxy_faults.PORTS)
 
 
 @pytest.fixture(scope="module")
-def restored_counts(tmp_path_factory: pytest.TempPathFactory) -> Counts:
+def fault_counts(tmp_path_factory: pytest.TempPathFactory) -> Counts:
     output_directory = str(tmp_path_factory.mktemp("haproxy"))
     command = [*UNSHARE_COMMAND, sys.executable, haproxy_faults.__file__, output_directory]
     environment = {**os.environ, "PYTHONPATH": os.pathsep.join(sys.path)}
@@ -23,13 +23,15 @@ def restored_counts(tmp_path_factory: pytest.TempPathFactory) -> Counts:
 
 
 def test_partition_restores_no_key_with_default_settings(
-    restored_counts: Counts, port_name: str
+    fault_counts: Counts, port_name: str
 ) -> None:
-    assert restored_counts["default"][port_name] == 0
+    assert fault_counts["default"][port_name] == 0
 
 
-def test_shipped_settings_also_cover_a_delayed_close(
-    restored_counts: Counts, port_name: str
-) -> None:
-    assert restored_counts["default_with_delayed_close"][port_name] > 0, "the fault had no effect"
-    assert restored_counts["shipped_with_delayed_close"][port_name] == 0
+def test_shipped_settings_also_cover_a_delayed_close(fault_counts: Counts, port_name: str) -> None:
+    assert fault_counts["default_with_delayed_close"][port_name] > 0, "the fault had no effect"
+    assert fault_counts["shipped_with_delayed_close"][port_name] == 0
+
+
+def test_no_idle_connection_outlives_its_machine(fault_counts: Counts, port_name: str) -> None:
+    assert fault_counts["timeouts_after_machine_loss"][port_name] == 0
