@@ -15,6 +15,11 @@ data:
   TIERKV_LOG_FORMAT: json
   # A StatefulSet ends a pod before it replaces it. Never force-delete a pod whose machine may still run.
   TIERKV_PRESUME_EXIT: "true"
+  # Further files of the Secret. The certificate must name both Services; see docs/guide/security.md.
+  # TIERKV_TLS_CERTIFICATE: /etc/tierkv/tls.crt
+  # TIERKV_TLS_KEY: /etc/tierkv/tls.key
+  # TIERKV_USERS_FILE: /etc/tierkv/users.toml
+  # TIERKV_AUDIT_LOG: /dev/stdout
 ---
 # Bind this account to a cloud role that may use the bucket.
 apiVersion: v1

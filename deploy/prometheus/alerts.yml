@@ -97,12 +97,15 @@ groups:
             Namespace {{ $labels.namespace_id }} holds deleted data close to its erasure deadline. Look for a
             node that is down and not forgotten.
       - alert: TierkvBackupLate
-        expr: tierkv_engine_backup_lag_seconds > 120 and tierkv_engine_is_backup_continuous == 1
+        # Without --follow, erasure needs a pass in every eighth of its deadline.
+        expr: >-
+          tierkv_engine_backup_lag_seconds > 120 and tierkv_engine_is_backup_continuous == 1 or
+          tierkv_engine_backup_lag_seconds > tierkv_server_erasure_deadline_seconds / 8
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: >-
-            The backup lacks the writes of {{ $value | humanizeDuration }}. Check `tierkv backup --follow`.
+            The backup lacks the writes of {{ $value | humanizeDuration }}. Check `tierkv backup`.
       - alert: TierkvBackupFailing
         expr: tierkv_engine_is_backup_failing == 1
         for: 1m
@@ -110,6 +113,27 @@ groups:
         annotations:
           summary: >-
             {{ $labels.instance }} cannot write to the backup's bucket, so its deletes get INDETERMINATE.
+      - alert: TierkvReplicaMismatch
+        expr: increase(tierkv_engine_replica_mismatches_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            A replica on {{ $labels.instance }} differed from its owner, so it may have given wrong answers.
+      - alert: TierkvReplicasUnstable
+        expr: >-
+          increase(tierkv_engine_replica_resets_total[5m]) + increase(tierkv_engine_feed_overflows_total[5m]) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            Replicas on or of {{ $labels.instance }} are discarded repeatedly, so reads would wait in a failover.
+      - alert: TierkvUpgradePending
+        expr: count by (job) (tierkv_namespace_is_upgrade_pending == 1)
+        for: 1d
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            {{ $value }} namespaces have an earlier format, without erase blocks or replica reads. Run `tierkv upgrade`.
       - alert: TierkvClocksDisagree
         expr: tierkv_engine_clock_dispute_seconds > 0 unless tierkv_server_is_ready == 0
         for: 1m
@@ -322,3 +346,11 @@ groups:
         annotations:
           summary: >-
             {{ $labels.instance }} receives over one wrong password per second.
+      - alert: TierkvTlsHandshakesFailing
+        expr: >-
+          rate(tierkv_server_tls_handshake_failures_total[5m]) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: >-
+            Over one TLS handshake per second fails on {{ $labels.instance }}. Its certificate may have expired.

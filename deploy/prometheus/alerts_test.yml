@@ -217,3 +217,199 @@ tests:
         exp_samples:
           - {labels: '{alertname="TierkvAuditLinesLost", instance="unhealthy"}', value: 1}
           - {labels: '{alertname="TierkvRefusalFlood", instance="unhealthy"}', value: 1}
+  - name: a backup without --follow alerts before it delays erasure
+    interval: 1m
+    input_series:
+      - series: tierkv_engine_backup_lag_seconds{job="tierkv", instance="unhealthy"}
+        values: 160000x30
+      - series: tierkv_engine_backup_lag_seconds{job="tierkv", instance="healthy"}
+        values: 86400x30
+      - series: tierkv_server_erasure_deadline_seconds{job="tierkv", instance="unhealthy"}
+        values: 1209600x30
+      - series: tierkv_server_erasure_deadline_seconds{job="tierkv", instance="healthy"}
+        values: 1209600x30
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="TierkvBackupLate", instance="unhealthy"}', value: 1}
+  - name: one replica mismatch alerts, and only recurring resets do
+    interval: 1m
+    input_series:
+      - series: tierkv_engine_replica_mismatches_total{job="tierkv", instance="unhealthy"}
+        values: 0x5 1x25
+      - series: tierkv_engine_replica_mismatches_total{job="tierkv", instance="healthy"}
+        values: 0x30
+      - series: tierkv_engine_replica_resets_total{job="tierkv", instance="unhealthy"}
+        values: 0+1x30
+      - series: tierkv_engine_replica_resets_total{job="tierkv", instance="healthy"}
+        values: 0x15 8x15
+      - series: tierkv_engine_feed_overflows_total{job="tierkv", instance="unhealthy"}
+        values: 0x30
+      - series: tierkv_engine_feed_overflows_total{job="tierkv", instance="healthy"}
+        values: 0x15 8x15
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="TierkvReplicaMismatch", instance="unhealthy"}', value: 1}
+          - {labels: '{alertname="TierkvReplicasUnstable", instance="unhealthy"}', value: 1}
+  - name: an earlier format alerts after a day, although its namespace moves
+    interval: 5m
+    input_series:
+      - series: tierkv_namespace_is_upgrade_pending{job="tierkv", instance="first", namespace_id="3"}
+        values: 1x150 stale
+      - series: tierkv_namespace_is_upgrade_pending{job="tierkv", instance="second", namespace_id="3"}
+        values: _x150 1x150
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 25h
+        exp_samples:
+          - {labels: '{alertname="TierkvUpgradePending"}', value: 1}
+  - name: damage and wrong replies of the store alert
+    interval: 1m
+    input_series:
+      - series: tierkv_cluster_rollbacks_refused_total{job="tierkv", instance="unhealthy"}
+        values: 0x15 1x15
+      - series: tierkv_cluster_rollbacks_refused_total{job="tierkv", instance="healthy"}
+        values: 1x30
+      - series: tierkv_namespace_damaged_ranges{job="tierkv", instance="unhealthy", namespace_id="3"}
+        values: 1x30
+      - series: tierkv_namespace_damaged_ranges{job="tierkv", instance="healthy", namespace_id="3"}
+        values: 0x30
+      - series: tierkv_store_has_harmful_lifecycle_rule{job="tierkv", instance="unhealthy"}
+        values: 1x30
+      - series: tierkv_store_has_harmful_lifecycle_rule{job="tierkv", instance="healthy"}
+        values: 0x30
+      - series: tierkv_tree_recovered_objects_total{job="tierkv", instance="unhealthy"}
+        values: 0x15 1x15
+      - series: tierkv_tree_recovered_objects_total{job="tierkv", instance="healthy"}
+        values: 1x30
+      - series: tierkv_tree_rejected_outputs_total{job="tierkv", instance="unhealthy"}
+        values: 0x15 1x15
+      - series: tierkv_tree_rejected_outputs_total{job="tierkv", instance="healthy"}
+        values: 1x30
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="TierkvRollbackRefused", instance="unhealthy"}', value: 1}
+          - {labels: '{alertname="TierkvDataDamaged", instance="unhealthy"}', value: 1}
+          - {labels: '{alertname="TierkvHarmfulLifecycleRule", instance="unhealthy"}', value: 1}
+          - {labels: '{alertname="TierkvStoreWrongReplies", instance="unhealthy"}', value: 1}
+          - {labels: '{alertname="TierkvOutputRejected", instance="unhealthy"}', value: 1}
+  - name: store errors alert above 5% of the requests
+    interval: 1m
+    input_series:
+      - series: tierkv_store_failed_requests_total{job="tierkv", instance="unhealthy"}
+        values: 0+60x30
+      - series: tierkv_store_failed_requests_total{job="tierkv", instance="healthy"}
+        values: 0+40x30
+      - series: tierkv_store_timeouts_total{job="tierkv", instance="unhealthy"}
+        values: 0x30
+      - series: tierkv_store_timeouts_total{job="tierkv", instance="healthy"}
+        values: 0x30
+      - series: tierkv_store_denied_requests_total{job="tierkv", instance="unhealthy"}
+        values: 0x30
+      - series: tierkv_store_denied_requests_total{job="tierkv", instance="healthy"}
+        values: 0x30
+      - series: tierkv_store_heads_total{job="tierkv", instance="unhealthy"}
+        values: 0x30
+      - series: tierkv_store_heads_total{job="tierkv", instance="healthy"}
+        values: 0x30
+      - series: tierkv_store_puts_total{job="tierkv", instance="unhealthy"}
+        values: 0x30
+      - series: tierkv_store_puts_total{job="tierkv", instance="healthy"}
+        values: 0x30
+      - series: tierkv_store_gets_total{job="tierkv", instance="unhealthy"}
+        values: 0+1000x30
+      - series: tierkv_store_gets_total{job="tierkv", instance="healthy"}
+        values: 0+1000x30
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="TierkvStoreFailing", instance="unhealthy"}', value: 1}
+  - name: faults of a node alert unless they are brief
+    interval: 1m
+    input_series:
+      - series: up{job="tierkv", instance="unhealthy"}
+        values: 0x30
+      - series: up{job="tierkv", instance="healthy"}
+        values: 1x18 0 1x10
+      - series: tierkv_cluster_blocked_namespaces{job="tierkv", instance="unhealthy"}
+        values: 1x30
+      - series: tierkv_cluster_blocked_namespaces{job="tierkv", instance="healthy"}
+        values: 0x19 1 0x9
+      - series: tierkv_cluster_is_slow{job="tierkv", instance="unhealthy"}
+        values: 1x30
+      - series: tierkv_cluster_is_slow{job="tierkv", instance="healthy"}
+        values: 0x30
+      - series: tierkv_namespace_compaction_debt{job="tierkv", instance="unhealthy", namespace_id="3"}
+        values: 0.6x30
+      - series: tierkv_namespace_compaction_debt{job="tierkv", instance="healthy", namespace_id="3"}
+        values: 0x15 0.6x15
+      - series: tierkv_disk_cache_errors_total{job="tierkv", instance="unhealthy"}
+        values: 0+1x30
+      - series: tierkv_disk_cache_errors_total{job="tierkv", instance="healthy"}
+        values: 0x15 5x15
+      - series: tierkv_disk_cache_checksum_failures_total{job="tierkv", instance="unhealthy"}
+        values: 0x30
+      - series: tierkv_disk_cache_checksum_failures_total{job="tierkv", instance="healthy"}
+        values: 0x30
+      - series: tierkv_cluster_store_confirmations_total{job="tierkv", instance="unhealthy"}
+        values: 0+600x30
+      - series: tierkv_cluster_store_confirmations_total{job="tierkv", instance="healthy"}
+        values: 0+60x30
+      - series: tierkv_cluster_confirmation_hedges_total{job="tierkv", instance="unhealthy"}
+        values: 1x30
+      - series: tierkv_cluster_confirmation_hedges_total{job="tierkv", instance="healthy"}
+        values: 1x30
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="TierkvNodeDown", instance="unhealthy"}', value: 1}
+          - {labels: '{alertname="TierkvNamespacesBlocked", instance="unhealthy"}', value: 1}
+          - {labels: '{alertname="TierkvNodeSlow", instance="unhealthy"}', value: 1}
+          - {labels: '{alertname="TierkvCompactionBehind", instance="unhealthy"}', value: 1}
+          - {labels: '{alertname="TierkvCacheDiskFailing", instance="unhealthy"}', value: 1}
+          - {labels: '{alertname="TierkvReadsConfirmedByStore", instance="unhealthy"}', value: 1}
+  - name: failovers of all nodes add up
+    interval: 1m
+    input_series:
+      - series: tierkv_cluster_failovers_total{job="tierkv", instance="first"}
+        values: 0x15 12x15
+      - series: tierkv_cluster_failovers_total{job="tierkv", instance="second"}
+        values: 0x15 12x15
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="TierkvRepeatedFailovers"}', value: 1}
+  - name: failing connections alert above their thresholds
+    interval: 1m
+    input_series:
+      - series: tierkv_server_connections{job="tierkv", instance="unhealthy"}
+        values: 95x30
+      - series: tierkv_server_connections{job="tierkv", instance="healthy"}
+        values: 85x30
+      - series: tierkv_server_connection_limit{job="tierkv", instance="unhealthy"}
+        values: 100x30
+      - series: tierkv_server_connection_limit{job="tierkv", instance="healthy"}
+        values: 100x30
+      - series: tierkv_server_authentication_failures_total{job="tierkv", instance="unhealthy"}
+        values: 0+120x30
+      - series: tierkv_server_authentication_failures_total{job="tierkv", instance="healthy"}
+        values: 0+30x30
+      - series: tierkv_server_tls_handshake_failures_total{job="tierkv", instance="unhealthy"}
+        values: 0+120x30
+      - series: tierkv_server_tls_handshake_failures_total{job="tierkv", instance="healthy"}
+        values: 0+30x30
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="TierkvConnectionsNearLimit", instance="unhealthy"}', value: 1}
+          - {labels: '{alertname="TierkvAuthenticationFailures", instance="unhealthy"}', value: 1}
+          - {labels: '{alertname="TierkvTlsHandshakesFailing", instance="unhealthy"}', value: 1}

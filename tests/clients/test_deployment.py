@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 import kubernetes_validate
+import pytest
 import tomllib
 import yaml
 
@@ -35,17 +36,24 @@ def load_settings(
 
 
 def load_manifests() -> list[Any]:
-    return list(yaml.safe_load_all((DEPLOY / "kubernetes/tierkv.yaml").read_text()))
+    paths = sorted(DEPLOY.glob("kubernetes/*.yaml"))
+    return [manifest for path in paths for manifest in yaml.safe_load_all(path.read_text())]
 
 
-def test_systemd_accepts_the_unit(tmp_path: Path) -> None:
+def find_container(kind: str) -> Any:
+    [manifest] = (manifest for manifest in load_manifests() if manifest["kind"] == kind)
+    return manifest["spec"]["template"]["spec"]["containers"][0]
+
+
+@pytest.mark.parametrize("name", ["tierkv.service", "tierkv-backup.service"])
+def test_systemd_accepts_the_unit(tmp_path: Path, name: str) -> None:
     assert shutil.which("systemd-analyze"), "needs systemd-analyze on PATH"
-    unit = (DEPLOY / "systemd/tierkv.service").read_text()
-    unit_path = tmp_path / "tierkv.service"
+    unit = (DEPLOY / "systemd" / name).read_text()
+    unit_path = tmp_path / name
     unit_path.write_text(unit.replace("/usr/local/bin/tierkv", TIERKV))
     command = ["systemd-analyze", "verify", "--recursive-errors=no", str(unit_path)]
     result = subprocess.run(command, capture_output=True, text=True)
-    assert result.returncode == 0 and "tierkv.service" not in result.stderr, result.stderr
+    assert result.returncode == 0 and name not in result.stderr, result.stderr
 
 
 def test_node_accepts_the_systemd_configuration(tmp_path: Path) -> None:
@@ -60,7 +68,7 @@ def test_manifests_match_the_kubernetes_schemas() -> None:
 
 def test_node_accepts_the_pod_environment(tmp_path: Path) -> None:
     manifests = {manifest["kind"]: manifest for manifest in load_manifests()}
-    container = manifests["StatefulSet"]["spec"]["template"]["spec"]["containers"][0]
+    container = find_container("StatefulSet")
     pod_fields = {
         "metadata.name": "tierkv-0",
         "metadata.namespace": "payments",
@@ -76,3 +84,32 @@ def test_node_accepts_the_pod_environment(tmp_path: Path) -> None:
         variables[entry["name"]] = value
     settings = load_settings(tmp_path, container["args"], variables)
     assert settings["advertise"] == "tierkv-0.tierkv-nodes.payments.svc:7000"
+
+
+@pytest.mark.parametrize("path", ["systemd/tierkv.toml", "kubernetes/tierkv.yaml"])
+def test_each_optional_setting_exists(path: str) -> None:
+    names = re.findall(r"# (?:TIERKV_)?(\w+_\w+)(?: =|:) ", (DEPLOY / path).read_text())
+    help_text = subprocess.check_output([TIERKV, "serve", "--help"], text=True)
+    assert names and {f"--{name.lower().replace('_', '-')}" for name in names} <= {
+        *help_text.split()
+    }
+
+
+def test_backup_accepts_its_arguments() -> None:
+    unit = (DEPLOY / "systemd/tierkv-backup.service").read_text()
+    [command_line] = re.findall(r"ExecStart=\S+ (.*)", unit)
+    for arguments in (command_line.split(), find_container("Deployment")["args"]):
+        # An unknown flag before --help is an error.
+        assert "--follow" in subprocess.check_output([TIERKV, *arguments, "--help"], text=True)
+
+
+def test_prometheus_accepts_its_configuration() -> None:
+    subprocess.run(
+        ["promtool", "check", "config", DEPLOY / "prometheus/prometheus.yml"], check=True
+    )
+
+
+def test_each_alert_has_a_rule_test() -> None:
+    names = set(re.findall(r"alert: (\w+)", (DEPLOY / "prometheus/alerts.yml").read_text()))
+    rule_tests = (DEPLOY / "prometheus/alerts_test.yml").read_text()
+    assert names == set(re.findall(r'alertname="(\w+)"', rule_tests))
