@@ -2,6 +2,21 @@
 
 The figures are in [docs/performance/fleet.md](../docs/performance/fleet.md).
 
+## Version 0.3.0
+
+### Questions that one machine left open
+
+Forty node processes saturate 32 cores at 100,000 reads/s. There the cold start's slowest read took 2.8 to 3.1 s, against a limit of 2 s, and saturation cannot be told from a bug.
+The outage needs queues of 200 MB instead of 1 GB, and no p99 of 40 or 120 nodes can be measured at full rates.
+
+| | Question | Smallest setup |
+|---|---|---|
+| A | On 40 nodes in three zones, at 400,000 reads/s in fetches of 200 and of 20, beside 60,000 writes/s, through the endpoint: what is the fetch p99 beside a Valkey cluster's, and what do the loss of a node and of a zone cost? | 40 machines, which also run the generators |
+| B | Do the 20-minute outage with queues of 1 GB, and the cold start under a cap for each prefix, pass at full rates? | 40 machines of two cores, a store and a generator |
+| C | Do 120 nodes carry 1.5 million reads/s and 225,000 writes/s within twice that p99? | 120 machines, only if A shows that the network can carry it |
+
+Earlier, the test network's user-space tunnels limited 40 two-core machines to 120,000 reads/s. So a first test on a few machines asks how many packets and bytes a tunnel carries with 2, 4 and 8 cores, which sets the machines' size.
+
 ## Version 0.2.0
 
 Issue 26 stays open: 1,000 nodes, S1's drain, S2 with prefix caps, failed writes in planned moves, and the one-copy kill.
