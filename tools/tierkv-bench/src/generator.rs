@@ -140,6 +140,7 @@ impl Generator {
         create_source: impl Fn(u32) -> S + Sync,
     ) -> anyhow::Result<PhaseReport> {
         let mut recorder = PhaseRecorder::start(interval);
+        recorder.has_histograms = self.options.histograms;
         let start = recorder.start_time;
         let result = std::thread::scope(|scope| {
             let (mut threads, mut receivers) = (Vec::new(), Vec::new());

@@ -210,6 +210,9 @@ pub struct GeneratorOptions {
     /// Marks this run's values. Must be new for each run and the same for all its processes [default: random]
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     pub run_id: Option<u32>,
+    /// Add each interval's fetch latencies to --json as a histogram, so that those of several processes can be pooled
+    #[arg(long)]
+    pub histograms: bool,
 }
 
 /// Returns options that have the command line's default values.

@@ -30,6 +30,7 @@ pub type IntervalObserver<'a> = &'a mut dyn FnMut(&Summary);
 pub struct PhaseRecorder {
     pub start_time: Instant,
     pub total: Statistics,
+    pub has_histograms: bool,
     start_unix_s: f64,
     interval_s: f64,
     intervals: Vec<Summary>,
@@ -39,6 +40,7 @@ impl PhaseRecorder {
     pub fn start(interval: Duration) -> Self {
         Self {
             total: Statistics::default(),
+            has_histograms: false,
             start_time: Instant::now(),
             start_unix_s: UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64(),
             interval_s: interval.as_secs_f64(),
@@ -54,7 +56,10 @@ impl PhaseRecorder {
     ) {
         while let Some(statistics) = merge_next_interval(receivers) {
             let start_s = self.intervals.len() as f64 * self.interval_s;
-            let summary = statistics.summarize(start_s, self.interval_s);
+            let mut summary = statistics.summarize(start_s, self.interval_s);
+            if self.has_histograms {
+                summary.fetch_histogram_us = statistics.fetch_latency.list_buckets();
+            }
             observer(&summary);
             self.intervals.push(summary);
             self.total.merge(&statistics);

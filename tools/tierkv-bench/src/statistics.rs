@@ -11,6 +11,7 @@ const FETCH_DEADLINE_NS: u64 = 50_000_000;
 pub const FETCH_LIMIT_NS: u64 = 5_000_000;
 pub const WRITE_LIMIT_NS: u64 = 500_000_000;
 const MAX_EXAMPLE_COUNT: usize = 20;
+const BUCKET_MANTISSA_BITS: u32 = 6;
 
 #[derive(Clone)]
 pub struct LatencyHistogram(Histogram<u64>);
@@ -35,6 +36,18 @@ impl LatencyHistogram {
 
     fn merge(&mut self, other: &Self) {
         self.0.add(&other.0).expect("all histograms have the same bounds");
+    }
+
+    /// Returns the count of each non-empty bucket, by its lowest latency in microseconds. A bucket is at most 1.6% wide.
+    pub fn list_buckets(&self) -> BTreeMap<u64, u64> {
+        let mut buckets = BTreeMap::new();
+        for entry in self.0.iter_recorded() {
+            let latency_us = entry.value_iterated_to();
+            let shift =
+                latency_us.checked_ilog2().unwrap_or(0).saturating_sub(BUCKET_MANTISSA_BITS);
+            *buckets.entry(latency_us >> shift << shift).or_default() += entry.count_at_value();
+        }
+        buckets
     }
 
     pub fn summarize(&self) -> Latency {
@@ -110,6 +123,9 @@ pub struct Summary {
     pub write_latency: Latency,
     /// How late the generator started fetches. It is part of `fetch_latency`.
     pub send_delay: Latency,
+    /// With `--histograms`, an interval's [`LatencyHistogram::list_buckets`] of `fetch_latency`.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub fetch_histogram_us: BTreeMap<u64, u64>,
 }
 
 pub fn add_count(counts: &mut BTreeMap<String, u64>, name: &str, amount: u64) {
@@ -192,6 +208,22 @@ impl Statistics {
             fetch_latency: self.fetch_latency.summarize(),
             write_latency: self.write_latency.summarize(),
             send_delay: self.send_delay.summarize(),
+            fetch_histogram_us: BTreeMap::new(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn buckets_keep_every_sample_within_their_width() {
+        let mut histogram = LatencyHistogram::default();
+        for latency_us in [0, 127, 1000, 1007, 1008, 5_000_000] {
+            histogram.record_latency(latency_us * 1000);
+        }
+        let expected = [(0, 1), (127, 1), (1000, 2), (1008, 1), (4_980_736, 1)];
+        assert_eq!(histogram.list_buckets(), BTreeMap::from(expected));
     }
 }
