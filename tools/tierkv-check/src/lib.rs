@@ -156,6 +156,9 @@ pub struct Args {
     /// Load generator threads
     #[arg(long, default_value_t = 2, value_parser = value_parser!(u32).range(1..), help_heading = "Other scenarios")]
     pub threads: u32,
+    /// Reads in flight while rows are warmed or read back. Raise it on separate machines, where the last read takes longest
+    #[arg(long, default_value_t = 1024, value_parser = value_parser!(u32).range(1..), help_heading = "Other scenarios")]
+    pub sweep_concurrency: u32,
     /// How the store fails in the outage
     #[arg(long, value_enum, default_value = "unavailable", help_heading = "Other scenarios")]
     pub outage: OutageKind,

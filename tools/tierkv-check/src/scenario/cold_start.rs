@@ -66,9 +66,10 @@ pub fn run(args: &Args, report: &mut Report) -> anyhow::Result<()> {
     };
     let target = Target::open(args, report, options)?;
     let store = target.get_store()?;
+    // The router sends all requests of a prefix to one stand-in, but not those of a group of prefixes.
     ensure!(
-        !store.is_sharded(),
-        "--store-endpoint must be one stand-in, which enforces --get-limit"
+        !store.is_sharded() || args.throttle == ThrottleScope::Prefix,
+        "unless --throttle is prefix, --store-endpoint must be one stand-in, which enforces --get-limit"
     );
     let data = create_data_options(args, key_count);
     let generator =

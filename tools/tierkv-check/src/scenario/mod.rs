@@ -56,6 +56,7 @@ fn create_generator_options(args: &Args, target: &Target) -> GeneratorOptions {
     GeneratorOptions {
         credentials: target.credentials.clone(),
         threads: args.threads,
+        sweep_concurrency: args.sweep_concurrency,
         connections: 8,
         assume_crash_on_close: true,
         // Above every limit that the scenarios assert, so that a late reply is measured and not cut off.
