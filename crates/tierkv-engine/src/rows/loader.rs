@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tierkv_cache::{AccessKind, FillVersion, RowRead};
 use tierkv_format::{Key, OwnedKey, Record};
-use tierkv_runtime::instrument::record_probe;
+use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_runtime::{MemoryPool, Reservation};
 use tierkv_tree::Tree;
 use tokio::time::Instant;
@@ -168,7 +168,8 @@ impl RowState {
         kind: AccessKind,
         mut started_read: Option<RowRead>,
     ) -> Result<Record, ReadError> {
-        let key = Arc::new((key, runs.version, runs.tree.is_unpinned()));
+        let is_unpinned = runs.tree.is_unpinned() && !is_bug_planted("owner_joins_replica_load");
+        let key = Arc::new((key, runs.version, is_unpinned));
         loop {
             let (load, load_deadline) =
                 self.join_load(runs, &key, deadline, kind, started_read.take());

@@ -3,8 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tierkv_engine::{Engine, FeedEndpoint, FeedPublisher, FeedSubscriber};
-use tierkv_format::NamedProcess;
+use tierkv_engine::{
+    CommitWitnesses, Engine, FeedEndpoint, FeedPublisher, FeedSubscriber, Horizon, Mark, Namespace,
+    ReadScope, ReplicaReader, ReplicaRefusal,
+};
+use tierkv_format::{NamedProcess, NamespaceId, Term};
 use tierkv_runtime::instrument::plant_bug;
 use tierkv_runtime::{Task, TaskClass};
 use tierkv_store::{Fault, FaultRule, MemoryBackend, Method};
@@ -114,6 +117,63 @@ async fn takeover_does_not_use_a_replica_that_missed_a_flushall() {
     get_reply(owner.namespace.clear()).await.unwrap();
     let (successor, is_promoted) = standby.take_over(&cluster).await;
     assert_eq!((successor.get("key").await, is_promoted), (None, false));
+}
+
+struct ConfirmingWitnesses;
+
+#[async_trait::async_trait]
+impl CommitWitnesses for ConfirmingWitnesses {
+    async fn confirm_epochs(&self, _: &[Arc<Namespace>]) -> bool {
+        true
+    }
+
+    async fn end_term(&self, _: NamespaceId, _: &Term) -> bool {
+        true
+    }
+}
+
+/// Returns whether the new owner reads a row that its replica is still loading from a collected table.
+async fn read_row_during_replica_load() -> bool {
+    let mut cluster = Cluster::create(1).await;
+    cluster.config.max_merge_delay = Duration::from_secs(20);
+    cluster.config.read_timeout = Duration::from_secs(10).into();
+    let owner = cluster.take_over().await;
+    for index in 0..6 {
+        owner.set("key", &index.to_string()).await;
+        owner.namespace.flush_memtable().await.unwrap();
+    }
+    let standby = Standby::follow_owner(&cluster, &owner).await;
+    let witnesses: Arc<dyn CommitWitnesses> = Arc::new(ConfirmingWitnesses);
+    for engine in [&owner.engine, &standby.engine] {
+        engine.set_commit_witnesses(Arc::downgrade(&witnesses));
+    }
+    owner.namespace.open_term(NamedProcess::default()).await.unwrap();
+    // The owner merges its runs and deletes their tables. The replica has not adopted the result.
+    sleep_seconds(25).await;
+    let replica = standby.engine.get_replica(0).unwrap();
+    assert!(replica.get_next_tree().is_some());
+    let horizon = Horizon { version: 1, time_ms: u64::MAX };
+    let mark = Mark { term: replica.get_term().unwrap().number, horizon, ..Mark::default() };
+    let reader = ReplicaReader::open(standby.engine.clone(), replica, mark, 0).await.unwrap();
+    let delay = FaultRule::new(Fault::Latency(Duration::from_millis(600))).with_key("/table/");
+    standby.client.set_client_faults([delay]);
+    let keys = [owner.hash_key("key")];
+    let read_from_successor = async {
+        let (successor, is_promoted) = standby.take_over(&cluster).await;
+        assert!(is_promoted);
+        successor.start_get("key").await
+    };
+    let (replica_result, owner_result) =
+        futures::join!(reader.read_keys(&keys, ReadScope::Store, |_, _| true), read_from_successor);
+    assert_eq!(replica_result.err(), Some(ReplicaRefusal::Unreadable));
+    owner_result.is_ok_and(|value| value.as_deref() == Some("5"))
+}
+
+#[tokio::test(start_paused = true)]
+async fn promoted_owner_shares_no_load_with_its_replica() {
+    assert!(read_row_during_replica_load().await);
+    plant_bug(Some("owner_joins_replica_load"));
+    assert!(!read_row_during_replica_load().await);
 }
 
 #[tokio::test(start_paused = true)]
