@@ -14,7 +14,6 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | open | test-core-8 | [An outage during the commit of a bulk import ends the reads of rows that only RAM cached](outage-during-ingest-commit.md) |
 | open | tiers-5 | [On a cold node, one lost small segment makes most of its namespace `CORRUPT`](lost-segment-hides-older-keys.md) |
 | open | x-clients-2 | [A rolling restart fails concurrent calls of a node-redis cluster client](node-redis-reload-fails-commands.md) |
-| partly fixed | churn-2 | [Reads got `CORRUPT` in the churn scenario, although no object was damaged](corrupt-reply-after-promotion.md) |
 | partly fixed | cluster-7 | [Nodes that were cut off took namespaces from healthy ones](cut-off-nodes-take-namespaces.md) |
 | partly fixed | K11 | [Real damage keeps the damage from wrong 404s from being withdrawn](real-damage-blocks-withdrawal.md) |
 | partly fixed | K13 | [Writes timed out for minutes after an outage that filled the queues](writes-time-out-after-outage.md) |
@@ -38,6 +37,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed |  | [Forwarded commands take a node over `client_buffer_limit`](forwarded-commands-exceed-client-buffers.md) |
 | fixed |  | [With `extra_cache_dirs`, the cache can take every file descriptor](extra-cache-directories-use-all-descriptors.md) |
 | fixed |  | [`configure` does not wait for the first node of a stopped cluster](configure-races-first-start.md) |
+| fixed | backup-paused | [A paused `backup` uploaded erased rows after their receipts were complete](paused-backup-uploads-erased-rows.md) |
 | fixed | bulk-1 | [After `FLUSHALL` and a bulk import, rows read as nil, writes destroyed them, and deletes did not stick](ingested-rows-vanish-after-flushall.md) |
 | fixed | bulk-10 | [A delete that `migrate` followed did not stick](migrated-deletes-return.md) |
 | fixed | bulk-11 | [The 0.1.0 importer accepted a new export, and restored erased keys](old-importer-accepts-new-export.md) |
@@ -59,6 +59,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | bulk-8 | [An import that resumed after `FLUSHALL` skipped most rows](import-resumes-after-flushall.md) |
 | fixed | bulk-9 | [Files with hexadecimal names were read out of order](import-misorders-hexadecimal-names.md) |
 | fixed | churn-1 | [After churn on 40 nodes, `verify` still counted a few unreferenced objects](churn-leaves-unreferenced-objects.md) |
+| fixed | churn-2 | [Reads got `CORRUPT` in the churn scenario, although no object was damaged](corrupt-reply-after-promotion.md) |
 | fixed | clients-1 | [Forked Python workers created equal request IDs, so acknowledged writes were dropped](forked-request-ids.md) |
 | fixed | clients-10 | [A cross-slot `MGET` ignored the reply and memory limits](split-read-ignores-reply-limit.md) |
 | fixed | clients-12, server-7 | [A healthy node refused pipelined writes that each need a commit](short-serial-pipeline-expires.md) |

@@ -1,6 +1,7 @@
 //! Delays the uploads of a process that may have been replaced during a pause. They could store a
 //! value again that its successor has erased.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -33,5 +34,12 @@ impl Store {
     /// Makes each request of [`Self::create`], retries and hedges included, wait for `is_open`.
     pub fn set_upload_gate(&self, is_open: impl Fn() -> bool + Send + 'static) {
         *self.upload_gate.0.lock() = Some(Box::new(is_open));
+    }
+
+    /// Returns a handle with a gate of its own. See [`Self::set_upload_gate`].
+    pub fn with_upload_gate(&self, is_open: impl Fn() -> bool + Send + 'static) -> Self {
+        let store = Self { upload_gate: Arc::default(), ..self.clone() };
+        store.set_upload_gate(is_open);
+        store
     }
 }

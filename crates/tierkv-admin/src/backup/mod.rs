@@ -9,6 +9,7 @@ mod promotion;
 mod registration;
 mod repair;
 mod scripts;
+mod upload_lease;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -107,14 +108,15 @@ impl Backup {
     ) -> Result<PassSummary> {
         let former_bytes = self.copied_bytes.load(Relaxed);
         let (start_ms, journal_keys, record) = retry_step(|| self.start_pass()).await?;
-        let namespaces = self.copy_namespaces(report_progress).await?;
+        let settings = ClusterSettings::default().apply_stored(&record.settings);
+        let lease_duration = settings.get_max_upload_delay() / 2;
+        let namespaces = self.copy_namespaces(lease_duration, report_progress).await?;
         let progress = BackupProgress { backup_id: self.id, start_ms, is_continuous, namespaces };
         retry_step(|| self.finish_pass(&progress, &journal_keys)).await?;
-        let deadline = ClusterSettings::default().apply_stored(&record.settings).erasure_deadline;
         Ok(PassSummary {
             start_ms,
             copied_bytes: self.copied_bytes.load(Relaxed) - former_bytes,
-            interval: MAX_PASS_INTERVAL.min(deadline / 32),
+            interval: MAX_PASS_INTERVAL.min(settings.erasure_deadline / 32),
         })
     }
 
@@ -158,6 +160,7 @@ impl Backup {
     /// A namespace that fails does not stop the others.
     async fn copy_namespaces(
         self: &Arc<Self>,
+        lease_duration: Duration,
         report_progress: impl Fn(usize),
     ) -> Result<Vec<NamespaceProgress>> {
         // The namespaces of one stream share their downloads if they run together.
@@ -171,7 +174,10 @@ impl Backup {
         let start_copy = |(_, namespace): (_, NamespaceId)| {
             let (backup, reader) = (self.clone(), reader.clone());
             let task = async move {
-                (namespace, backup.copy_with_retries(namespace, reader, deadline).await)
+                (
+                    namespace,
+                    backup.copy_with_retries(namespace, reader, deadline, lease_duration).await,
+                )
             };
             self.copy.env.spawn(TaskClass::Background, task)
         };
@@ -200,12 +206,14 @@ impl Backup {
         namespace: NamespaceId,
         mut reader: Arc<LogReader>,
         announcement_deadline: Instant,
+        lease_duration: Duration,
     ) -> Result<NamespaceProgress> {
         let mut state = self.namespaces[usize::from(namespace)].lock().await;
         let mut failure_count = 0;
         loop {
             let stored_count = state.stored.len();
-            let error = match Box::pin(self.copy_namespace(namespace, &mut state, &reader)).await {
+            let copy = self.copy_namespace(namespace, &mut state, &reader, lease_duration);
+            let error = match Box::pin(copy).await {
                 Ok(progress) => return Ok(progress),
                 Err(error) => error,
             };

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use futures::future::try_join_all;
@@ -15,10 +16,11 @@ use tierkv_format::{
 };
 use tierkv_runtime::TaskClass;
 use tierkv_runtime::instrument::is_bug_planted;
-use tierkv_store::{ListedName, Priority};
+use tierkv_store::{ListedName, Priority, Store};
 use tierkv_tree::Tree;
 
-use super::objects::{delete_objects, download_table, store_object};
+use super::objects::{delete_objects, download_table, store_object, upload_log};
+use super::upload_lease::UploadLease;
 use super::{Backup, BackupEnded, MAX_COPIED_BYTES};
 use crate::manifests::ManifestPair;
 
@@ -128,7 +130,9 @@ impl Backup {
         namespace: NamespaceId,
         state: &mut NamespaceState,
         reader: &LogReader,
+        lease_duration: Duration,
     ) -> Result<NamespaceProgress> {
+        let lease = UploadLease::start(&self.copy.env, lease_duration);
         let (mut pair, mut source) = self.read_manifests(namespace, reader).await?;
         // A killed process leaves objects that only a listing finds.
         let is_first_resume = state.sequence.is_none() && pair.get_newest().is_some();
@@ -164,17 +168,26 @@ impl Backup {
         }
         state.sequence = pair.get_newest().map(|head| head.sequence);
         let tree = self.open_source_tree(&copy, state)?;
-        // The logs come first, because the source deletes them soonest.
-        let records = reader.read_unflushed_records(self.source_context.clone(), &source).await?;
-        if !records.is_empty() {
-            let log = self.copy.upload_log(&copy, &records).await?;
-            self.copied_bytes.fetch_add(log.segment.length, Relaxed);
-            state.unproven.insert((SegmentKind::Log, log.segment.id));
-            copy.logs.push(log);
-        }
-        drop(records);
-        let named = list_named_objects(&tree, &copy).await?;
-        self.copy_tables(&tree, &mut copy, state).await?;
+        let store = lease.limit_uploads(&self.copy.store);
+        let upload_objects = async {
+            // The logs come first, because the source deletes them soonest.
+            let records =
+                reader.read_unflushed_records(self.source_context.clone(), &source).await?;
+            if !records.is_empty() {
+                let log = upload_log(&self.copy.env, &store, &copy, &records).await?;
+                self.copied_bytes.fetch_add(log.segment.length, Relaxed);
+                state.unproven.insert((SegmentKind::Log, log.segment.id));
+                copy.logs.push(log);
+            }
+            drop(records);
+            let named = list_named_objects(&tree, &copy).await?;
+            self.copy_tables(&store, &tree, &mut copy, state).await.map(|()| named)
+        };
+        let named = tokio::select! {
+            biased;
+            named = upload_objects => named?,
+            error = lease.renew_until_error(&self.source.store, &source) => return Err(error),
+        };
 
         copy.sequence = state.sequence.unwrap_or(0);
         self.copy.write_pair(namespace, copy.clone(), 2, &pair).await?;
@@ -214,6 +227,7 @@ impl Backup {
     /// Copies the objects of `tree` that the backup lacks. `copy` loses the heat summaries that fail.
     async fn copy_tables(
         self: &Arc<Self>,
+        store: &Store,
         tree: &Tree,
         copy: &mut Manifest,
         state: &mut NamespaceState,
@@ -225,9 +239,10 @@ impl Backup {
         missing.dedup();
         state.unproven.extend(missing.iter().map(|object| (SegmentKind::Table, object.id)));
         let start_copy = |object: ObjectInfo| {
-            let backup = self.clone();
-            let task =
-                async move { (object.id, backup.copy_within_limit(namespace, object).await) };
+            let (backup, store) = (self.clone(), store.clone());
+            let task = async move {
+                (object.id, backup.copy_within_limit(&store, namespace, object).await)
+            };
             self.copy.env.spawn(TaskClass::Background, task)
         };
         let mut copies =
@@ -243,11 +258,16 @@ impl Backup {
         Ok(())
     }
 
-    async fn copy_within_limit(&self, namespace: NamespaceId, object: ObjectInfo) -> Result<()> {
+    async fn copy_within_limit(
+        &self,
+        store: &Store,
+        namespace: NamespaceId,
+        object: ObjectInfo,
+    ) -> Result<()> {
         let _permit =
             self.copy_permits.acquire_many(object.length.min(MAX_COPIED_BYTES) as u32).await?;
         let (key, bytes) = download_table(&self.source.store, namespace, object).await?;
-        store_object(&self.copy.store, &key, bytes).await?;
+        store_object(store, &key, bytes).await?;
         self.copied_bytes.fetch_add(object.length, Relaxed);
         Ok(())
     }

@@ -12,11 +12,10 @@ use tierkv_format::{
     LogEntry, Manifest, NamespaceId, ObjectInfo, Record, SegmentBuilder, SegmentId, SegmentKind,
     SegmentOptions,
 };
-use tierkv_runtime::yield_if_due;
+use tierkv_runtime::{Env, yield_if_due};
 use tierkv_store::{Condition, Download, ListedName, Object, Priority, Store, StoreError};
 
 use super::BackupEnded;
-use crate::Admin;
 
 const MAX_ATTEMPT_COUNT: u32 = 6;
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -128,25 +127,24 @@ pub(super) async fn delete_journal(store: &Store) -> Result<()> {
     delete_objects(store, list_journal(store).await?).await
 }
 
-impl Admin {
-    /// Uploads `records`, which are in record order, as a log of the last batch of `manifest`.
-    pub(super) async fn upload_log(
-        &self,
-        manifest: &Manifest,
-        records: &[Record],
-    ) -> Result<LogEntry> {
-        let batch = manifest.last_batch;
-        let id = SegmentId::for_log(manifest.epoch, batch, self.env.next_u64());
-        let mut builder = SegmentBuilder::new(id, SegmentOptions::LOG);
-        for record in records {
-            builder.add(record.view());
-            yield_if_due(record.get_length()).await;
-        }
-        // No takeover may adopt it.
-        let metadata = LogMetadata { required_batch: u64::MAX, ..LogMetadata::default() };
-        let (bytes, segment) = builder.finish_log(&metadata);
-        let key = id.get_object_key(manifest.namespace as NamespaceId, SegmentKind::Log);
-        store_object(&self.store, &key, bytes).await?;
-        Ok(LogEntry { batch, segment, ..LogEntry::default() })
+/// Uploads `records`, which are in record order, as a log of the last batch of `manifest`.
+pub(super) async fn upload_log(
+    env: &Env,
+    store: &Store,
+    manifest: &Manifest,
+    records: &[Record],
+) -> Result<LogEntry> {
+    let batch = manifest.last_batch;
+    let id = SegmentId::for_log(manifest.epoch, batch, env.next_u64());
+    let mut builder = SegmentBuilder::new(id, SegmentOptions::LOG);
+    for record in records {
+        builder.add(record.view());
+        yield_if_due(record.get_length()).await;
     }
+    // No takeover may adopt it.
+    let metadata = LogMetadata { required_batch: u64::MAX, ..LogMetadata::default() };
+    let (bytes, segment) = builder.finish_log(&metadata);
+    let key = id.get_object_key(manifest.namespace as NamespaceId, SegmentKind::Log);
+    store_object(store, &key, bytes).await?;
+    Ok(LogEntry { batch, segment, ..LogEntry::default() })
 }

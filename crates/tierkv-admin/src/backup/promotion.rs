@@ -15,7 +15,9 @@ use tierkv_runtime::instrument::is_bug_planted;
 use tierkv_store::Priority;
 
 use super::BackupEnded;
-use super::objects::{delete_journal, list_journal, read_object, replace_object, retry_step};
+use super::objects::{
+    delete_journal, list_journal, read_object, replace_object, retry_step, upload_log,
+};
 use crate::Admin;
 use crate::manifests::ManifestPair;
 use crate::owners::run_phase;
@@ -300,7 +302,7 @@ impl Admin {
         }
         for records in split_records(&changes.list_records()) {
             manifest.last_batch += 1;
-            let log = self.upload_log(&manifest, records).await?;
+            let log = upload_log(&self.env, &self.store, &manifest, records).await?;
             manifest.logs.push(log);
         }
         self.write_pair(copy.namespace as NamespaceId, manifest, 2, pair).await

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
+use rustix::process::Signal;
 use serde_json::json;
 
 use crate::erasure::{erase_key, format_marker, run_checked, search_cache_files, search_objects};
@@ -146,6 +147,37 @@ fn promotion_after_the_loss_of_the_first_bucket_keeps_every_delete() {
     assert!(search_objects(&promoted.store).is_empty());
     assert!(search_cache_files(&promoted, 0..2).is_empty());
     run_to_success(&mut promoted.store.create_command(&["verify"]));
+}
+
+#[test]
+fn backup_that_was_paused_during_an_erasure_uploads_no_erased_data() {
+    let (cluster, target) = (Cluster::start(1, 1, ERASURE_FLAGS), start_backup_store());
+    let mut client = cluster.create_client();
+    run_to_success(&mut create_backup_command(&cluster, &target));
+    let start_backup = |flags: &[&str], index| {
+        let mut command = create_backup_command(&cluster, &target);
+        command.args(flags);
+        let log_path = cluster.get_cache_directory(index).with_extension("log");
+        Process::spawn_logged(command, &log_path).unwrap()
+    };
+    run_checked(&mut client, &format!("SET key {}", format_marker(1)));
+    let fail_uploads =
+        |key| json!({"fault": "unavailable", "methods": ["PUT"], "key_contains": key});
+    target.set_faults(json!(["/log/", "/table/"].map(fail_uploads)));
+    let mut paused_backup = start_backup(&[], 8);
+    // Its upload has failed by then, and awaits a retry.
+    std::thread::sleep(Duration::from_secs(1));
+    paused_backup.send_signal(Signal::STOP);
+    target.set_faults(json!([]));
+
+    let follower = start_backup(&["--follow"], 9);
+    let receipt = erase_key(&mut client, "key");
+    wait_until("the erasure is complete", || check_erasure(&mut client, "key", &receipt));
+    assert!(follower.terminate(WAIT_TIMEOUT));
+    target.set_faults(json!([{"fault": "unavailable", "methods": ["DELETE"]}]));
+    paused_backup.send_signal(Signal::CONT);
+    paused_backup.wait_for_exit(Duration::from_secs(3));
+    assert_eq!(search_objects(&target), BTreeMap::new());
 }
 
 #[test]
