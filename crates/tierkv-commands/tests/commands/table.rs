@@ -82,11 +82,3 @@ fn introspection_lists_every_command() {
         ("XADD secret value", "-ERR unknown command \\'XADD\\'"),
     ]);
 }
-
-#[test]
-fn manual_names_every_command() {
-    let manual = include_str!("../../../../docs/reference/commands.md");
-    for command in &COMMANDS {
-        assert!(manual.contains(&format!("`{}`", command.name.to_uppercase())), "{}", command.name);
-    }
-}

@@ -17,6 +17,8 @@ mod options;
 mod owners;
 mod paths;
 mod prefix_drop;
+#[cfg(test)]
+mod reference;
 mod removed_settings;
 mod restore;
 mod serve;

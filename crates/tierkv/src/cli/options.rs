@@ -1,5 +1,5 @@
-//! The settings of `serve`. Each field is a flag, a TOML key and a `TIERKV_*` variable, and has a
-//! row in `docs/reference/configuration.md`. The layers define the defaults.
+//! The settings of `serve`. Each field is a flag, a TOML key and a `TIERKV_*` variable. Its comment
+//! is its help, and its row in `docs/reference/configuration.md`. The layers define the defaults.
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -123,25 +123,25 @@ pub struct ServeOptions {
     #[command(flatten)]
     pub location: StoreOptions,
 
-    /// Unique, stable name of this node
+    /// Unique, stable name of this node: up to 64 letters, digits, `-`, `_` and `.`
     #[arg(long, value_name = "ID")]
     pub node_id: String,
     /// Directory of the SSD cache
     #[arg(long, value_name = "DIR")]
     pub cache_dir: PathBuf,
-    /// Directories on further SSDs, separated by commas. Each disk gets an equal share of the cache
+    /// Directories on further SSDs, separated by commas. A change of the list counts as replacing a disk
     #[arg(long, value_name = "DIRS")]
     pub extra_cache_dirs: Option<String>,
     /// Failure domain, such as an availability zone
     #[arg(long)]
     pub zone: Option<String>,
-    /// Only forward requests, and own no namespace
+    /// Only forward requests, and own no namespace. Such a node needs a new ID
     #[arg(long)]
     pub entry_only: bool,
-    /// State that the platform ends a node's process before it starts another with the same ID
+    /// State that the platform ends a node's process before it starts another with the same ID, so that a power loss needs no `node forget`. If that is false, stale reads are possible. Set it on every node
     #[arg(long)]
     pub presume_exit: bool,
-    /// Address for clients
+    /// Address of the direct port
     #[arg(long, value_name = "HOST:PORT", value_parser = resolve_address)]
     #[arg(default_value = "127.0.0.1:7000")]
     pub listen: SocketAddr,
@@ -159,7 +159,7 @@ pub struct ServeOptions {
     #[arg(default_value = "10GiB")]
     pub disk_cache: usize,
 
-    /// Address for non-cluster clients, which serves all keys [default: --listen, port + 3000]
+    /// Address of the endpoint, which serves all keys to non-cluster clients [default: --listen, port + 3000]
     #[arg(long, help_heading = "Network", value_name = "HOST:PORT", value_parser = resolve_address)]
     pub proxy_listen: Option<SocketAddr>,
     /// Constant address of a load balancer for all nodes' --shard-listen. Opens the shard port, on which cluster clients can write
@@ -203,13 +203,13 @@ pub struct ServeOptions {
     /// Listen beyond loopback without authentication
     #[arg(long, help_heading = "Security")]
     pub allow_unauthenticated: bool,
-    /// Enable FLUSHALL and FLUSHDB
+    /// Enable FLUSHALL and FLUSHDB. Set it on every node
     #[arg(long, help_heading = "Security")]
     pub allow_flush: bool,
     /// On --proxy-listen and --shard-listen, run deletes, MSET and MULTI with several slots as one transaction for each
     #[arg(long, help_heading = "Security")]
     pub split_transactions: bool,
-    /// Allow writes on --listen. Only for programs that never have two unanswered commands of one key
+    /// Allow writes on --listen. Only for programs that never have two unanswered commands of one key, because cluster clients reorder redirected writes
     #[arg(long, help_heading = "Security")]
     pub direct_writes: bool,
 
@@ -265,7 +265,7 @@ pub struct ServeOptions {
     #[arg(long, help_heading = "Retention", value_name = "DURATION", value_parser = parse_positive_duration)]
     #[arg(default_value = format_duration(EngineConfig::default().orphan_scan_interval.get()))]
     pub orphan_scan_interval: Duration,
-    /// How long the store may still apply the uploads of a process that has ended; erasure receipts wait for it
+    /// How long the store may still apply the uploads of a process that has ended; erasure receipts wait for it, and can be false if it is too low
     #[arg(long, help_heading = "Retention", value_name = "DURATION", value_parser = parse_duration)]
     #[arg(default_value = format_duration(EngineConfig::default().late_upload_window))]
     pub late_upload_window: Duration,
@@ -278,7 +278,7 @@ pub struct ServeOptions {
     #[arg(default_value = format_duration(EngineConfig::default().scrub_interval.get()))]
     pub scrub_interval: Duration,
 
-    /// Minimum time between two commits of a namespace
+    /// Minimum time between two commits of a namespace. A lower one cuts write latency and costs more PUTs
     #[arg(long, help_heading = "Tuning", value_name = "DURATION", value_parser = parse_duration)]
     #[arg(default_value = format_duration(EngineConfig::default().commit_interval.get()))]
     pub commit_interval: Duration,
@@ -286,7 +286,7 @@ pub struct ServeOptions {
     #[arg(long, help_heading = "Tuning", value_name = "MODE")]
     #[arg(default_value = format_variant(EngineConfig::default().commit_mode))]
     pub commit_mode: CommitMode,
-    /// Copies of each commit request that are sent at once
+    /// Copies of each commit request that are sent at once, up to 4. More cut write latency and multiply PUTs
     #[arg(long, help_heading = "Tuning", value_name = "COUNT")]
     #[arg(value_parser = |text: &str| parse_count(text, 4))]
     #[arg(default_value_t = EngineConfig::default().commit_copies)]
@@ -310,7 +310,7 @@ pub struct ServeOptions {
     #[arg(long, help_heading = "Tuning", value_name = "CODEC")]
     #[arg(default_value = format_variant(TreeConfig::default().compression))]
     pub compression: Compression,
-    /// Interval at which the caches of standby namespaces are refreshed; 0 keeps none
+    /// Interval at which the caches of standby namespaces are refreshed; 0 keeps none, and no replicas
     #[arg(long, help_heading = "Tuning", value_name = "DURATION", value_parser = parse_duration)]
     #[arg(default_value = format_duration(get_cluster_defaults().standby_interval.map_or(Duration::ZERO, |interval| interval.get())))]
     pub standby_interval: Duration,
@@ -318,7 +318,7 @@ pub struct ServeOptions {
     #[arg(long, help_heading = "Tuning", value_name = "DURATION", value_parser = parse_duration)]
     #[arg(default_value = format_duration(get_cluster_defaults().confirmation_spacing))]
     pub confirmation_spacing: Duration,
-    /// How long cached reads continue without the store. `node forget` waits this long for a node that may still run
+    /// How long cached reads continue without the store, from 5s to 7d. `node forget` waits a tenth longer for a node that may still run
     #[arg(long, help_heading = "Tuning", value_name = "DURATION", value_parser = parse_duration)]
     #[arg(default_value = format_duration(get_cluster_defaults().outage_read_limit))]
     pub outage_read_limit: Duration,

@@ -51,7 +51,7 @@ fn allow_switch_value(arg: Arg) -> Arg {
         .hide_default_value(true)
 }
 
-fn list_args<T: Args>() -> Vec<Arg> {
+pub fn list_args<T: Args>() -> Vec<Arg> {
     T::augment_args(Command::new("")).get_arguments().cloned().map(allow_switch_value).collect()
 }
 
@@ -230,22 +230,4 @@ pub fn parse_settings(settings: &BTreeMap<String, String>) -> Result<ServeOption
         .try_get_matches_from(flags)
         .and_then(|matches| ServeOptions::from_arg_matches(&matches));
     options.map_err(|error| anyhow!(summarize_error(&error)))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn every_flag_has_the_name_of_its_key_and_is_documented() {
-        let manual = include_str!("../../../../docs/reference/configuration.md");
-        for arg in list_args::<ServeOptions>() {
-            let key = arg.get_id().as_str();
-            assert_eq!(arg.get_long().unwrap().replace('-', "_"), key);
-            assert!(
-                manual.contains(&format!("| `{key}` |")),
-                "docs/reference/configuration.md lacks {key}"
-            );
-        }
-    }
 }

@@ -7,6 +7,9 @@ mod prefault;
 mod reload;
 mod resident_memory;
 
+#[cfg(test)]
+pub(super) use self::reload::LIVE_SETTINGS;
+
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;

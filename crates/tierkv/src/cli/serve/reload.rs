@@ -18,7 +18,7 @@ use crate::cli::logging::LogLevelHandle;
 use crate::cli::settings::{check_setting_name, parse_settings};
 use crate::cli::system::read_machine_memory_bytes;
 
-const LIVE_SETTINGS: &[&str] = &[
+pub const LIVE_SETTINGS: &[&str] = &[
     "memory-limit",
     "memory-cache",
     "metadata-cache",
@@ -209,28 +209,4 @@ fn set_value(settings: &mut Settings, flag: &str, value: Option<&String>) {
         Some(value) => settings.insert(flag.into(), value.clone()),
         None => settings.remove(flag),
     };
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn manual_names_the_settings_that_change_without_a_restart() {
-        let manual = include_str!("../../../../../docs/reference/configuration.md");
-        let sentence = manual.lines().find(|line| line.starts_with("Both cover")).unwrap();
-        let linked_sections = manual.split("\n## ").filter(|section| {
-            let anchor = section.lines().next().unwrap().to_lowercase().replace(' ', "-");
-            sentence.contains(&format!("(#{anchor})"))
-        });
-        let section_keys: BTreeSet<_> = (linked_sections.flat_map(str::lines))
-            .filter_map(|line| line.strip_prefix("| `")?.split('`').next())
-            .collect();
-        // The sentence names the exceptions within those sections, and the additions from others.
-        let named_keys = BTreeSet::from_iter(sentence.split('`').skip(1).step_by(2));
-        let actual = BTreeSet::from_iter(
-            section_keys.symmetric_difference(&named_keys).map(|key| key.replace('_', "-")),
-        );
-        assert_eq!(actual, LIVE_SETTINGS.iter().map(|flag| flag.to_string()).collect());
-    }
 }
