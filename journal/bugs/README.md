@@ -37,6 +37,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed |  | [Forwarded commands take a node over `client_buffer_limit`](forwarded-commands-exceed-client-buffers.md) |
 | fixed |  | [With `extra_cache_dirs`, the cache can take every file descriptor](extra-cache-directories-use-all-descriptors.md) |
 | fixed |  | [`configure` does not wait for the first node of a stopped cluster](configure-races-first-start.md) |
+| fixed | backup-late-journal | [A former owner uploaded an erased row to the backup after the receipt was complete](former-owner-journals-erased-row.md) |
 | fixed | backup-paused | [A paused `backup` uploaded erased rows after their receipts were complete](paused-backup-uploads-erased-rows.md) |
 | fixed | bulk-1 | [After `FLUSHALL` and a bulk import, rows read as nil, writes destroyed them, and deletes did not stick](ingested-rows-vanish-after-flushall.md) |
 | fixed | bulk-10 | [A delete that `migrate` followed did not stick](migrated-deletes-return.md) |

@@ -182,7 +182,10 @@ impl Engine {
             self.purge_foreign_tree(namespace, &read_head(&self.store, namespace).await?).await?;
         }
         self.row_cache.free_removed_rows().await;
-        Ok(())
+        match self.backup.get_link().is_some_and(|link| link.has_former_rows(namespace)) {
+            true => Err(EngineError::Timeout("an upload to the backup's journal")),
+            false => Ok(()),
+        }
     }
 
     /// Frees the SSD space of a namespace that this node neither owns nor expects to own.

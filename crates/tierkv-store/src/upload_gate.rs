@@ -42,4 +42,9 @@ impl Store {
         store.set_upload_gate(is_open);
         store
     }
+
+    /// Returns a handle whose uploads wait whenever those of `other` do.
+    pub fn with_upload_gate_of(self, other: &Self) -> Self {
+        Self { upload_gate: other.upload_gate.clone(), ..self }
+    }
 }

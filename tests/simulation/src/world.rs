@@ -42,6 +42,8 @@ pub struct Machine {
     pub clock: Arc<WallClock>,
     pub disk: Mutex<Arc<MemoryDisk>>,
     pub link: Arc<StoreLink>,
+    /// Its connection to the bucket of a backup.
+    pub backup_client: MemoryBackend,
     /// Held while a replaced process runs, and while an operator states that none does.
     pub replacement_lock: tokio::sync::Mutex<()>,
     /// The latest process, which may be dead.
@@ -115,6 +117,8 @@ impl World {
             ClockMode::Exact => 0,
             _ => parameters.node.engine.default_settings.max_clock_skew.as_millis() as i64 / 2 - 1,
         };
+        let backup_backend = MemoryBackend::new(seed);
+        backup_backend.set_latency(parameters.store_latency);
         let create_machine = |_| Machine {
             clock: create_clock(random.draw(-max_offset_ms..=max_offset_ms)),
             disk: MemoryDisk::new(random.draw_seed()).into(),
@@ -123,12 +127,11 @@ impl World {
                 faults: Mutex::default(),
                 random: Random::new(random.draw_seed()).into(),
             }),
+            backup_client: backup_backend.create_client(),
             replacement_lock: Default::default(),
             process: Mutex::default(),
         };
         let machines = (0..parameters.node_count).map(create_machine).collect();
-        let backup_backend = MemoryBackend::new(seed);
-        backup_backend.set_latency(parameters.store_latency);
         let world = Self {
             backup_backend,
             parameters,
@@ -264,7 +267,10 @@ impl World {
 
     /// Returns the error with which the process exits.
     async fn run_node(&self, env: Env, mut config: NodeConfig, process: &Arc<Process>) -> String {
-        config.engine.backup_connector = Some(Arc::new(Connector(self.backup_backend.clone())));
+        let machine = self.machines.get(process.node_index);
+        let backup_client =
+            machine.map_or(&self.backup_backend, |each| &each.backup_client).clone();
+        config.engine.backup_connector = Some(Arc::new(Connector(backup_client)));
         let network = self.network.create_endpoint(config.cluster.peer_address);
         *process.socket.lock() = network.get_socket_id().map(|id| (self.network.clone(), id));
         let node =

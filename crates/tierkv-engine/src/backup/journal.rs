@@ -134,6 +134,8 @@ struct Queue {
     /// One for each batch. The write queue bounds them.
     unpublished: VecDeque<Changes>,
     published: Option<Changes>,
+    /// The current upload has a section of this queue.
+    is_uploading: bool,
     last_batch: u64,
     /// The journal may lack the deletes through this batch, which ran at or before `gap_ms`.
     gap_batch: u64,
@@ -199,6 +201,7 @@ impl JournalQueues {
             progress: context.progress.clone(),
             unpublished: VecDeque::new(),
             published: None,
+            is_uploading: false,
             last_batch: 0,
             gap_batch: last_batch,
             gap_ms: context.clock.get_observed_time_ms(),
@@ -256,6 +259,20 @@ impl JournalQueues {
             .is_none_or(|queue| time_ms <= queue.gap_ms && copied_batch < queue.gap_batch)
     }
 
+    pub fn has_queue(&self, id: QueueId) -> bool {
+        self.queues.contains_key(&id)
+    }
+
+    /// Returns whether rows of a fenced epoch of `namespace` may still be uploaded.
+    pub fn has_former_rows(&self, namespace: NamespaceId) -> bool {
+        self.queues.range((namespace, 0)..=(namespace, u64::MAX)).any(|(_, queue)| {
+            queue.is_fenced()
+                && (queue.is_uploading
+                    || queue.published.is_some()
+                    || !queue.unpublished.is_empty())
+        })
+    }
+
     /// Returns the first unpublished batch of each queue.
     pub fn list_awaited_batches(&self) -> Vec<(Arc<Progress>, u64)> {
         let find_batch =
@@ -270,9 +287,9 @@ impl JournalQueues {
             let is_fenced = queue.is_fenced();
             queue.advance(&mut self.published_bytes);
             let changes = queue.published.take();
-            let is_needed = !is_fenced || changes.is_some();
+            queue.is_uploading = changes.is_some();
             taken.extend(changes.map(|changes| (*id, changes)));
-            is_needed
+            !is_fenced || queue.is_uploading
         });
         self.published_bytes = 0;
         taken
@@ -287,7 +304,7 @@ impl JournalQueues {
         }
     }
 
-    /// A former owner keeps no rows for a later upload, because no purge would reach them.
+    /// A former owner keeps no rows for a later upload, because they would delay its namespace's erasure.
     pub fn record_failure(&mut self) {
         self.is_failing = true;
         self.queues.retain(|_, queue| {

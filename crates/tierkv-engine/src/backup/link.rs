@@ -50,9 +50,17 @@ enum LinkError {
     Connection(String),
 }
 
+/// An encoded [`Journal`], and the last batch of each of its sections.
+struct JournalUpload {
+    bytes: Bytes,
+    batches: Vec<(QueueId, u64)>,
+}
+
 pub(crate) struct BackupLink {
     pub location: BackupLocation,
     env: Env,
+    /// The cluster's store, whose upload gate stops a replaced process.
+    source_store: Store,
     connector: Option<Arc<dyn BackupConnector>>,
     queues: Mutex<JournalQueues>,
     batch_added: Notify,
@@ -73,6 +81,7 @@ impl BackupLink {
         Self {
             location,
             env: engine.env.clone(),
+            source_store: engine.store.clone(),
             connector: engine.config.backup_connector.clone(),
             queues: Mutex::default(),
             batch_added: Notify::new(),
@@ -135,6 +144,11 @@ impl BackupLink {
         self.queues.lock().is_failing()
     }
 
+    /// See [`JournalQueues::has_former_rows`].
+    pub fn has_former_rows(&self, namespace: NamespaceId) -> bool {
+        self.queues.lock().has_former_rows(namespace)
+    }
+
     pub fn get_queued_bytes(&self) -> usize {
         self.queues.lock().get_published_bytes()
     }
@@ -154,7 +168,8 @@ impl BackupLink {
         let connector = self.connector.as_ref();
         let connector = connector.ok_or(LinkError::Connection("no connector is set".into()))?;
         let backend = connector.connect(&self.location).await.map_err(LinkError::Connection)?;
-        let store = Store::new(self.env.clone(), backend, StoreConfig::default());
+        let store = Store::new(self.env.clone(), backend, StoreConfig::default())
+            .with_upload_gate_of(&self.source_store);
         self.check_fence(&store).await?;
         Ok(store)
     }
@@ -193,7 +208,7 @@ impl BackupLink {
     async fn upload_journal(
         &self,
         store: &Store,
-        bytes: &Bytes,
+        bytes: Bytes,
         is_retry: bool,
     ) -> Result<(), LinkError> {
         // A promoted or destroyed backup must get no further rows.
@@ -238,6 +253,21 @@ impl BackupLink {
         }
     }
 
+    /// Removes the sections of the queues that a failure has closed. Their keys may be erased by now.
+    fn remove_former_sections(&self, upload: &mut JournalUpload) {
+        let JournalUpload { bytes, batches } = upload;
+        let former_count = batches.len();
+        batches.retain(|(id, _)| self.queues.lock().has_queue(*id));
+        if batches.len() < former_count && !is_bug_planted("journal_retry_keeps_former_rows") {
+            let mut journal = Journal::from_bytes(bytes).expect("this process encoded it");
+            journal.sections.retain(|section| {
+                let id = (section.namespace as NamespaceId, section.epoch);
+                batches.iter().any(|(kept_id, _)| *kept_id == id)
+            });
+            *bytes = journal.to_bytes();
+        }
+    }
+
     async fn run_uploads(&self, store: &Store) {
         loop {
             let mut journal = Journal { backup_id: self.location.id, sections: Vec::new() };
@@ -249,9 +279,14 @@ impl BackupLink {
             let (bytes, next_time) = (journal.to_bytes(), Instant::now() + MIN_UPLOAD_INTERVAL);
             drop(journal);
             let upload_timeout = UPLOAD_TIMEOUT + Duration::from_micros(bytes.len() as u64 / 4);
-            let upload = |is_retry| self.upload_journal(store, &bytes, is_retry);
-            self.retry_until_done(upload_timeout, upload).await;
-            self.queues.lock().record_upload(&batches);
+            let upload = Mutex::new(JournalUpload { bytes, batches });
+            let attempt = |is_retry| {
+                let mut upload = upload.lock();
+                self.remove_former_sections(&mut upload);
+                self.upload_journal(store, upload.bytes.clone(), is_retry)
+            };
+            self.retry_until_done(upload_timeout, attempt).await;
+            self.queues.lock().record_upload(&upload.into_inner().batches);
             sleep_until(next_time).await;
         }
     }

@@ -290,6 +290,10 @@ async fn erase_beside_a_backup(world: Arc<World>) {
         sleep(SECOND).await;
     }
     assert!(markers.poll_receipts().await);
+    assert_backup_lacks(&world, &text);
+}
+
+fn assert_backup_lacks(world: &World, text: &str) {
     for key in world.backup_backend.list_keys("") {
         let bytes = world.backup_backend.read_object(&key).unwrap().bytes;
         assert!(!bytes.windows(text.len()).any(|window| window == text.as_bytes()), "{key}");
@@ -303,6 +307,36 @@ fn receipt_is_complete_only_once_the_backup_is_clean() {
     for bug in ["erasure_ignores_backup", "backup_keeps_replaced_objects"] {
         check_rule(bug, parameters.clone(), erase_beside_a_backup);
     }
+}
+
+#[test]
+fn former_owner_uploads_no_erased_row_once_it_reaches_the_backup_again() {
+    let mut parameters = Parameters { namespace_count: 1, ..create_parameters(2) };
+    parameters.node.engine.default_settings.erasure_deadline = 10 * SECOND;
+    check_rule("journal_retry_keeps_former_rows", parameters, |world| async move {
+        let (mut client, _) = start_cluster(&world).await;
+        // Each EXISTS updates the client's route.
+        client.send_command(0, "EXISTS key").await;
+        run_commands(&mut client, "HSET key card <secret> other 1").await;
+        run_one_pass(&world).await.unwrap();
+        let owner = world.find_owner(0).unwrap();
+        let backup_client = &world.machines[owner].backup_client;
+        backup_client.set_client_faults([Fault::Unavailable.into()]);
+        assert!(is_indeterminate(&mut client, "HDEL key other").await);
+        world.get_process(owner).get_node().unwrap().cluster.drain().await.unwrap();
+        sleep(5 * SECOND).await;
+        client.send_command(0, "EXISTS key").await;
+        let Reply::Text(receipt) = run_commands(&mut client, "ERASE key").await else { panic!() };
+        for _ in 0..30 {
+            run_one_pass(&world).await.unwrap();
+            sleep(SECOND).await;
+        }
+        let state = run_commands(&mut client, &format!("ERASURE key {receipt}")).await;
+        assert_eq!(state, Reply::Text("complete".into()));
+        backup_client.set_client_faults([]);
+        sleep(10 * SECOND).await;
+        assert_backup_lacks(&world, "<secret>");
+    });
 }
 
 #[test]
