@@ -15,6 +15,7 @@ mod tests;
 
 use std::ops::Range;
 
+use either::Either;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub(crate) use self::change::apply_to_pages;
@@ -23,10 +24,10 @@ pub use self::encoder::encode_collection;
 pub(crate) use self::encoder::{ColumnWriter, append_encoded};
 pub(crate) use self::layout::Layout;
 pub use self::sequence::Entries;
-use self::sequence::Sequence;
+use self::sequence::{Columns, Sequence};
 use crate::error::FormatError;
 pub use crate::paged::Entry;
-use crate::paged::{PageTree, PagedValue};
+use crate::paged::{IndexEntry, MemberIndex, PageTree, PagedValue};
 use crate::record::{RecordKind, RecordRef};
 
 const MALFORMED_INDEX: FormatError = FormatError::Malformed("member index");
@@ -49,6 +50,12 @@ fn hash_member(member: &[u8], seed: u32) -> u64 {
     xxh3_64_with_seed(member, seed.into()) & u64::from(u32::MAX)
 }
 
+fn sort_index_entries<'a>(entries: impl Iterator<Item = Entry<'a>>, seed: u32) -> Vec<IndexEntry> {
+    let mut index = Vec::from_iter(entries.map(|entry| entry.to_index_entry(seed)));
+    index.sort_unstable_by_key(|entry| (entry.hash, u64::from_be_bytes(entry.score)));
+    index
+}
+
 impl<'a> Entry<'a> {
     /// Returns the entry of `member` in a collection of `kind`. Only a sorted set uses `score`.
     #[inline]
@@ -65,6 +72,12 @@ impl<'a> Entry<'a> {
     #[inline]
     pub fn get_score(self) -> f64 {
         decode_score(self.key)
+    }
+
+    /// Returns the entry of the member index for this entry of a sorted set.
+    #[inline]
+    fn to_index_entry(self, seed: u32) -> IndexEntry {
+        IndexEntry { hash: hash_member(self.bytes, seed) as u32, score: self.key.to_be_bytes() }
     }
 
     /// Returns the encoded score in an entry of a member index.
@@ -132,13 +145,22 @@ impl<'a> CollectionView<'a> {
         }
     }
 
-    /// Requires [`Layout::has_member_index`].
+    /// Iterates over the index entries whose hash is at least `hash`. Requires [`Layout::has_member_index`].
     #[inline]
-    fn get_member_index(&self) -> Sequence<'a> {
-        match self.source {
-            Source::Encoded(body) => Sequence::Encoded(self.layout.select_member_index(body)),
-            Source::Paged(value) => Sequence::Paged(value.member_index.create_cursor()),
-        }
+    fn iter_member_index(
+        &self,
+        hash: u64,
+    ) -> Result<impl Iterator<Item = Result<Entry<'a>, FormatError>> + use<'a>, FormatError> {
+        Ok(match self.source {
+            Source::Encoded(body) => Either::Left(
+                Sequence::Encoded(self.layout.select_member_index(body)).iter_from_key(hash)?,
+            ),
+            Source::Paged(value) => {
+                let index = value.member_index.as_ref().ok_or(MALFORMED_INDEX)?;
+                let runs = u32::try_from(hash).into_iter().flat_map(|hash| index.list_runs(hash));
+                Either::Right(runs.flatten().map(|entry| Ok(entry.view())))
+            }
+        })
     }
 
     /// Iterates over a sorted set by score, over a set by hash, and over a list from its head.
@@ -178,10 +200,19 @@ impl<'a> CollectionView<'a> {
             return Ok(self.get_members().find_key(member)?.map(decode_score));
         }
         let hash = hash_member(member, self.layout.seed);
-        for candidate in self.get_member_index().iter_from_key(hash)? {
+        let find_member = |key| self.find_entry(Entry { key, bytes: member });
+        if let Source::Paged(PagedValue { member_index: Some(index), .. }) = self.source {
+            for key in index.find_entries(hash as u32).map(|each| u64::from_be_bytes(each.score)) {
+                if find_member(key)?.is_some() {
+                    return Ok(Some(decode_score(key)));
+                }
+            }
+            return Ok(None);
+        }
+        for candidate in self.iter_member_index(hash)? {
             let Some(candidate) = Some(candidate?).filter(|entry| entry.key == hash) else { break };
             let key = candidate.get_indexed_key()?;
-            if self.find_entry(Entry { key, bytes: member })?.is_some() {
+            if find_member(key)?.is_some() {
                 return Ok(Some(decode_score(key)));
             }
         }
@@ -198,10 +229,13 @@ impl<'a> CollectionView<'a> {
             return Ok((self.iter().collect::<Result<_, _>>()?, 0));
         }
         let is_indexed = self.layout.has_member_index();
-        let sequence = if is_indexed { self.get_member_index() } else { self.get_members() };
+        let entries = match is_indexed {
+            true => Either::Left(self.iter_member_index(cursor)?),
+            false => Either::Right(self.get_members().iter_from_key(cursor)?),
+        };
         let (mut page, mut next_cursor) = (Vec::<Entry<'a>>::new(), 0);
         let (mut keys, mut visited_count) = (std::collections::BTreeMap::new(), 0);
-        for entry in sequence.iter_from_key(cursor)? {
+        for entry in entries {
             let entry = entry?;
             // The index gives only scores, so a page visits all members that have one of them. If
             // those are many, it returns a fixed share of them, which keeps an iteration linear.
@@ -237,7 +271,7 @@ impl<'a> CollectionView<'a> {
 
     /// Checks every entry, their order and the member index, in linear time.
     pub fn validate(&self) -> Result<(), FormatError> {
-        let Layout { kind, seed, member_count, .. } = self.layout;
+        let Layout { kind, seed, .. } = self.layout;
         // The sum of these digests does not depend on the order of the entries.
         let digest = |hash: u64, key: u64| xxh3_64_with_seed(&key.to_le_bytes(), hash);
         let (mut previous, mut sum) = (None, 0_u64);
@@ -255,7 +289,7 @@ impl<'a> CollectionView<'a> {
         }
         if self.layout.has_member_index() {
             previous = None;
-            for entry in Entries::new(self.get_member_index(), 0..member_count) {
+            for entry in self.iter_member_index(0)? {
                 let entry = entry?;
                 sum = sum.wrapping_sub(digest(entry.key, entry.get_indexed_key()?));
                 if previous.replace(entry) > Some(entry) {
@@ -275,13 +309,14 @@ impl<'a> CollectionView<'a> {
         let Layout { kind, seed, member_count, .. } = self.layout;
         let mut value = PagedValue::new(kind, PageTree::try_from_entries(self.iter())?);
         value.seed = seed;
-        if self.layout.has_member_index() {
-            let entries = Entries::new(self.get_member_index(), 0..member_count);
-            value.member_index = PageTree::try_from_entries(entries)?;
+        if let (true, Source::Encoded(body)) = (self.layout.has_member_index(), self.source) {
+            let Columns { keys, bytes, .. } = self.layout.select_member_index(body);
+            let entries = (keys.as_chunks().0.iter().zip(bytes.as_chunks().0))
+                .map(|(hash, score)| IndexEntry { hash: u32::from_le_bytes(*hash), score: *score });
+            value.member_index = Some(MemberIndex::from_sorted_entries(entries, member_count));
         } else if kind == RecordKind::SortedSet {
-            for entry in self.iter() {
-                change::add_to_index(&mut value.member_index, seed, entry?);
-            }
+            let entries = sort_index_entries(self.iter().flatten(), seed).into_iter();
+            value.member_index = Some(MemberIndex::from_sorted_entries(entries, member_count));
         }
         Ok(value)
     }

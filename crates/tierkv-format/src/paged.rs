@@ -3,6 +3,7 @@
 //! Its versions share all unchanged pages, so a change costs in proportion to its own size. It is
 //! never stored: a log or a table gets the result of [`PagedValue::append_encoded`].
 
+mod member_index;
 mod node;
 mod overlay;
 mod tree;
@@ -12,6 +13,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Waker};
 
+pub(crate) use self::member_index::{IndexEntry, MemberIndex};
 pub use self::node::Entry;
 pub(crate) use self::tree::{Cursor, PageTree};
 use crate::error::FormatError;
@@ -19,13 +21,33 @@ use crate::hash::pages::FieldExpiries;
 use crate::record::{Expiry, Record, RecordKind, RecordPatch, RecordRef};
 use crate::{collection, hash};
 
+/// A node limits the memory of the changing hashes and collections that have this many bytes.
+pub const MIN_LARGE_VALUE_BYTES: usize = 128 << 10;
+/// The memory of a page for each of its entries, beyond that of an encoded entry.
+const ENTRY_OVERHEAD_BYTES: usize = 14;
+
+/// Returns the memory of the hash or collection `record` once it is paged, or 0 for another kind.
+pub fn estimate_paged_bytes(record: RecordRef<'_>) -> usize {
+    let entry_count = match (record.get_paged_value(), record.get_kind()) {
+        (Some(value), _) => return value.get_memory_bytes(),
+        (None, RecordKind::Hash) => {
+            hash::HashView::from_record(record).map(|view| view.get_field_count())
+        }
+        (None, kind) if kind.is_collection() => {
+            collection::CollectionView::from_record(record).map(|view| view.get_member_count())
+        }
+        _ => return 0,
+    };
+    record.get_length() / 8 * 9 + entry_count.unwrap_or(0) * ENTRY_OVERHEAD_BYTES
+}
+
 /// A value whose order and member index were checked when it was built.
 #[derive(Clone)]
 pub struct PagedValue {
     pub(crate) kind: RecordKind,
     pub(crate) entries: PageTree,
     /// Only a sorted set has a member index and a seed.
-    pub(crate) member_index: PageTree,
+    pub(crate) member_index: Option<MemberIndex>,
     pub(crate) seed: u32,
     /// Absent unless a field of a hash has had an expiry time.
     pub(crate) field_expiries: Option<Box<FieldExpiries>>,
@@ -38,7 +60,7 @@ impl PagedValue {
         Self {
             kind,
             entries,
-            member_index: PageTree::default(),
+            member_index: None,
             seed: 0,
             field_expiries: None,
             lineage: Arc::new(()),
@@ -86,7 +108,7 @@ impl PagedValue {
     #[inline]
     fn fold_overlays(&mut self) {
         self.entries.fold_overlay();
-        self.member_index.fold_overlay();
+        self.member_index.iter_mut().for_each(MemberIndex::fold_overlay);
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -97,20 +119,24 @@ impl PagedValue {
 
     /// Returns the heap memory of all pages, shared or not.
     pub fn get_memory_bytes(&self) -> usize {
-        2 * size_of::<Self>() + self.sum_trees(PageTree::get_memory_bytes)
+        2 * size_of::<Self>()
+            + self.sum_trees(PageTree::get_memory_bytes)
+            + self.member_index.as_ref().map_or(0, MemberIndex::get_memory_bytes)
     }
 
     #[inline]
     fn sum_trees(&self, measure: impl Fn(&PageTree) -> usize) -> usize {
         let expiries = self.field_expiries.as_ref();
         measure(&self.entries)
-            + measure(&self.member_index)
             + expiries.map_or(0, |trees| measure(&trees.by_index) + measure(&trees.by_time))
     }
 
     /// Returns the heap memory that this version does not share with `successor`.
     pub fn get_exclusive_bytes(&self, successor: &Self) -> usize {
-        let sum_bytes = |value: &Self| value.sum_trees(PageTree::get_unshared_bytes);
+        let sum_bytes = |value: &Self| {
+            value.sum_trees(PageTree::get_unshared_bytes)
+                + value.member_index.as_ref().map_or(0, MemberIndex::get_unshared_bytes)
+        };
         let unshared_bytes = (sum_bytes(successor).checked_sub(sum_bytes(self)))
             .filter(|_| Arc::ptr_eq(&self.lineage, &successor.lineage));
         let byte_count = unshared_bytes.map_or(usize::MAX, |count| count + 2 * size_of::<Self>());
@@ -141,7 +167,7 @@ impl PagedValue {
     /// Like [`Self::apply_patch`], but copies no page. It suits a short-lived version with few changes.
     pub fn preview_patch(&mut self, patch: &PagedPatch) {
         self.entries.start_overlay();
-        self.member_index.start_overlay();
+        self.member_index.iter_mut().for_each(MemberIndex::start_overlay);
         self.patch_trees(patch);
     }
 

@@ -7,9 +7,9 @@ use prost::encoding::{decode_varint, encode_varint};
 
 use super::layout::Layout;
 use super::sequence::Sequence;
-use super::{MALFORMED_INDEX, decode_score, hash_member};
+use super::{MALFORMED_INDEX, decode_score};
 use crate::error::FormatError;
-use crate::paged::{Entry, PageTree, PagedValue};
+use crate::paged::{Entry, PagedValue};
 use crate::record::RecordKind;
 
 const INSERT: u64 = 0;
@@ -104,24 +104,6 @@ impl<'a> Change<'a> {
     }
 }
 
-pub(super) fn add_to_index(member_index: &mut PageTree, seed: u32, entry: Entry<'_>) {
-    let (key, bytes) = (hash_member(entry.bytes, seed), &entry.key.to_be_bytes()[..]);
-    let (index, _) = member_index.seek(key, |other| other < bytes);
-    member_index.insert_entry(index, Entry { key, bytes });
-}
-
-fn remove_from_index(
-    member_index: &mut PageTree,
-    seed: u32,
-    entry: Entry<'_>,
-) -> Result<(), FormatError> {
-    let entry = Entry { key: hash_member(entry.bytes, seed), bytes: &entry.key.to_be_bytes() };
-    let found = Sequence::Paged(member_index.create_cursor()).search_entry(entry)?;
-    let index = found.map_err(|_| MALFORMED_INDEX)?;
-    member_index.remove_entries(index..index + 1);
-    Ok(())
-}
-
 pub(crate) fn apply_to_pages(
     value: &mut PagedValue,
     mut changes: &[u8],
@@ -130,11 +112,13 @@ pub(crate) fn apply_to_pages(
         let (layout, mut cursor) = (Layout::from_paged(value), value.entries.create_cursor());
         let change = Change::split_from(&mut changes, layout.kind).ok_or(MALFORMED)?;
         let Splice { indexes, entry } = change.locate(layout, Sequence::Paged(cursor))?;
-        if layout.kind == RecordKind::SortedSet {
+        if let Some(member_index) = &mut value.member_index {
             for index in indexes.clone() {
-                remove_from_index(&mut value.member_index, layout.seed, cursor.get_entry(index))?;
+                if !member_index.remove_entry(cursor.get_entry(index).to_index_entry(layout.seed)) {
+                    return Err(MALFORMED_INDEX);
+                }
             }
-            entry.inspect(|entry| add_to_index(&mut value.member_index, layout.seed, *entry));
+            entry.inspect(|entry| member_index.insert_entry(entry.to_index_entry(layout.seed)));
         }
         match entry {
             Some(entry) => value.entries.insert_entry(indexes.start, entry),

@@ -1,8 +1,8 @@
 //! Encodes a whole collection.
 
-use super::hash_member;
-use super::layout::{HASH_BYTES, Layout, SCORE_BYTES};
-use crate::paged::{Entry, PageTree, PagedValue, ValueUpdate};
+use super::layout::{HASH_BYTES, Layout};
+use super::sort_index_entries;
+use crate::paged::{Entry, IndexEntry, PageTree, PagedValue, ValueUpdate};
 use crate::record::{MAX_VALUE_BYTES, RecordKind};
 
 /// Fills a column of keys and a column of end offsets, while it appends the entries' bytes.
@@ -68,6 +68,12 @@ impl<'a> ColumnWriter<'a> {
         self.output.extend_from_slice(bytes);
     }
 
+    #[inline]
+    fn append_index_run(&mut self, entries: &[IndexEntry]) {
+        self.fill_column(0, entries.iter().map(|entry| entry.hash.into()));
+        entries.iter().for_each(|entry| self.output.extend_from_slice(&entry.score));
+    }
+
     pub async fn append_tree<F: Future<Output = ()>>(
         mut self,
         tree: &PageTree,
@@ -94,9 +100,12 @@ pub(crate) async fn append_encoded<F: Future<Output = ()>>(
 ) {
     let layout = Layout::from_paged(value);
     ColumnWriter::for_members(output, layout).append_tree(&value.entries, pause).await;
-    if layout.has_member_index() {
-        let writer = ColumnWriter::for_member_index(output, layout);
-        writer.append_tree(&value.member_index, pause).await;
+    if let Some(index) = value.member_index.as_ref().filter(|_| layout.has_member_index()) {
+        let mut writer = ColumnWriter::for_member_index(output, layout);
+        for entries in index.list_runs(0) {
+            writer.append_index_run(entries);
+            pause(size_of_val(entries)).await;
+        }
     }
 }
 
@@ -118,13 +127,8 @@ pub fn encode_collection(kind: RecordKind, seed: u32, mut entries: Vec<Entry<'_>
         writer.append_run(&[entry.key], &[entry.bytes.len() as u32], entry.bytes);
     }
     if layout.has_member_index() {
-        let mut index =
-            Vec::from_iter(entries.iter().map(|entry| (hash_member(entry.bytes, seed), entry.key)));
-        index.sort_unstable();
-        let mut writer = ColumnWriter::for_member_index(&mut bytes, layout);
-        for (hash, key) in index {
-            writer.append_run(&[hash], &[SCORE_BYTES as u32], &key.to_be_bytes());
-        }
+        let index = sort_index_entries(entries.into_iter(), seed);
+        ColumnWriter::for_member_index(&mut bytes, layout).append_index_run(&index);
     }
     ValueUpdate::Encoded { bytes, earliest_field_ms: None }
 }

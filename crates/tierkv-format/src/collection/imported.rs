@@ -1,6 +1,6 @@
 //! Checks and filters a collection that another program has encoded.
 
-use super::{CollectionView, Entries, Entry, encode_collection, hash_member};
+use super::{CollectionView, Entry, encode_collection, hash_member};
 use crate::error::FormatError;
 use crate::paged::ValueUpdate;
 use crate::record::RecordKind;
@@ -15,7 +15,7 @@ impl CollectionView<'_> {
         let (is_indexed, mut repeated_hashes) = (self.layout.has_member_index(), Vec::new());
         if is_indexed {
             let mut previous_hash = None;
-            for entry in Entries::new(self.get_member_index(), 0..self.get_member_count()) {
+            for entry in self.iter_member_index(0)? {
                 let hash = entry?.key;
                 repeated_hashes
                     .extend(previous_hash.replace(hash).filter(|previous| *previous == hash));
