@@ -30,6 +30,7 @@ use serde::Serialize;
 pub use self::backfill::{BackfillArgs, run_backfill_scenario};
 pub use self::faults::{FaultArgs, run_fault_scenario};
 use self::options::{CacheMode, MachineOptions, NumberList};
+use self::roofline::{FetchPattern, Roofline, RooflineRatios};
 use self::search::{CapacitySearch, Step};
 pub use self::stress::{StressArgs, run_stress_scenario};
 use self::summary::Comparison;
@@ -81,6 +82,10 @@ pub struct CompareArgs {
     /// Length of an unreported trial at half of --rate, which fills the RAM caches first
     #[arg(long, value_name = "DURATION", requires = "rate", value_parser = parse_duration)]
     warm_up: Option<Duration>,
+    /// Then repeat the trial at --rate in turns with the disk roofline, which issues only the fetches'
+    /// disk reads, and print the first trial's latency as a multiple of that
+    #[arg(long, requires = "rate")]
+    roofline: bool,
     /// Length of each other trial of the search
     #[arg(long, default_value = "2s", value_parser = parse_duration)]
     probe_duration: Duration,
@@ -105,6 +110,8 @@ struct Run {
     wrong_answers: u64,
     error: Option<String>,
     trials: Vec<Trial>,
+    /// Of the trial at the fixed rate.
+    roofline: Option<RooflineRatios>,
 }
 
 impl CompareArgs {
@@ -165,6 +172,50 @@ impl CompareArgs {
         }
     }
 
+    /// The fetches of `trial` had no pauses, in which the nodes could have caught up on other work.
+    fn measure_roofline(
+        &self,
+        experiment: &mut Experiment,
+        workload: &Workload,
+        trial: &Trial,
+    ) -> anyhow::Result<RooflineRatios> {
+        let (tables, total) = (workload.tables.iter(), &trial.run.total);
+        let weighted_bytes =
+            tables.clone().map(|each| f64::from(each.weight) * each.get_row_bytes());
+        let total_weight: f64 = tables.map(|table| f64::from(table.weight)).sum();
+        let pattern = FetchPattern {
+            rows_per_second: total.counts.reads as f64 / total.duration_s,
+            width: workload.fetch_width,
+            row_bytes: (weighted_bytes.sum::<f64>() / total_weight) as usize,
+        };
+        let byte_count = workload.get_data_bytes() as usize;
+        let mut roofline =
+            Roofline::create(&self.machine, &experiment.deployment, byte_count, pattern)
+                .context("--roofline needs io_uring and direct I/O")?;
+        let load = OfferedLoad {
+            rate: trial.offered_rate,
+            duration: self.duration,
+            stops_on_failure: false,
+        };
+        let run_trial = |experiment: &mut Experiment| experiment.run_trial(load, None);
+        let (_, result) = roofline.run_in_turns(experiment, self.duration, run_trial)?;
+        let result =
+            result.context("--roofline needs a --duration of 3s, and reads from an SSD cache")?;
+        let (ratios, latency) = (RooflineRatios::new(result, trial), total.fetch_latency);
+        eprintln!(
+            "roofline     {:.1} disk reads per fetch  p50 ms: fetch {:.2} roofline {:.2} ratio {:.2}  \
+             p99 ms: fetch {:.2} roofline {:.2} ratio {:.2}",
+            ratios.result.disk_reads_per_fetch,
+            latency.p50_ms,
+            ratios.result.fetch_latency.p50_ms,
+            ratios.p50_ratio,
+            latency.p99_ms,
+            ratios.result.fetch_latency.p99_ms,
+            ratios.p99_ratio,
+        );
+        Ok(ratios)
+    }
+
     fn measure_system(&self, system: &System, workload: &Workload) -> anyhow::Result<Run> {
         let mut experiment = Experiment::start(
             system,
@@ -174,6 +225,10 @@ impl CompareArgs {
         )?;
         let mut run = Run { seed: workload.seed, system: system.label.clone(), ..Run::default() };
         let result = self.run_trials(&mut experiment, &mut run.trials).and_then(|result_index| {
+            if self.roofline {
+                run.roofline =
+                    Some(self.measure_roofline(&mut experiment, workload, &run.trials[0])?);
+            }
             experiment.verify_rows()?;
             run.result_index = result_index;
             Ok(())

@@ -4,19 +4,10 @@ use std::fmt;
 
 use serde::Serialize;
 
-use super::roofline::RooflineResult;
+use super::roofline::{RooflineRatios, RooflineResult};
 use super::system::System;
 use super::trial::Trial;
 use crate::mixed::Workload;
-
-/// The disk roofline of a phase, and the latency of its fetches as a multiple of that.
-#[derive(Serialize)]
-struct RooflineRatios {
-    #[serde(flatten)]
-    result: RooflineResult,
-    p50_ratio: f64,
-    p99_ratio: f64,
-}
 
 #[derive(Serialize)]
 pub struct PhaseResult {
@@ -36,6 +27,8 @@ pub struct PhaseResult {
     pub download_ratio: Option<f64>,
     /// All reads of the nodes' disks, including those for writes and maintenance.
     disk_reads_per_fetch: f64,
+    /// Those of lookups that took over 20 ms. After 50 ms, a lookup uses the store.
+    slow_disk_reads: f64,
     roofline: Option<RooflineRatios>,
     pub trial: Trial,
 }
@@ -63,7 +56,6 @@ impl PhaseResult {
         let miss_share = store_read_count / (counts.reads - counts.absent_reads) as f64;
         let node_days = usage.server_cores.len() as f64 * trial.run.total.duration_s / 86_400.0;
         let sample_count = usage.get_counter("engine.standby_sampled_reads_total");
-        let latency = trial.run.total.fetch_latency;
         Self {
             standby_miss_share: (sample_count > 0.0)
                 .then(|| usage.get_counter("engine.standby_sampled_misses_total") / sample_count),
@@ -79,11 +71,8 @@ impl PhaseResult {
                 / node_days,
             disk_reads_per_fetch: usage.get_counter("disk_cache.reads_total")
                 / counts.fetches as f64,
-            roofline: roofline.map(|result| RooflineRatios {
-                p50_ratio: latency.p50_ms / result.fetch_latency.p50_ms,
-                p99_ratio: latency.p99_ms / result.fetch_latency.p99_ms,
-                result,
-            }),
+            slow_disk_reads: usage.get_counter("disk_cache.slow_reads_total"),
+            roofline: roofline.map(|result| RooflineRatios::new(result, &trial)),
             trial,
         }
     }
@@ -94,7 +83,7 @@ impl TierReport {
         writeln!(
             output,
             "system       phase      disk reads per fetch  roofline  p50 ms  roofline  ratio  \
-             p99 ms  roofline  ratio"
+             p99 ms  roofline  ratio  max ms  roofline"
         )?;
         for phase in &self.phases {
             let Some(RooflineRatios { result, p50_ratio, p99_ratio }) = &phase.roofline else {
@@ -103,7 +92,7 @@ impl TierReport {
             let latency = phase.trial.run.total.fetch_latency;
             writeln!(
                 output,
-                "{:12} {:10} {:20.1} {:9.1} {:7.2} {:9.2} {p50_ratio:6.2} {:7.2} {:9.2} {p99_ratio:6.2}",
+                "{:12} {:10} {:20.1} {:9.1} {:7.2} {:9.2} {p50_ratio:6.2} {:7.2} {:9.2} {p99_ratio:6.2} {:7.1} {:9.1}",
                 phase.system,
                 phase.phase,
                 phase.disk_reads_per_fetch,
@@ -112,6 +101,8 @@ impl TierReport {
                 result.fetch_latency.p50_ms,
                 latency.p99_ms,
                 result.fetch_latency.p99_ms,
+                latency.max_ms,
+                result.fetch_latency.max_ms,
             )?;
         }
         writeln!(output)
@@ -125,7 +116,7 @@ impl fmt::Display for TierReport {
         }
         writeln!(
             output,
-            "system       phase      fetches  over 5 ms  wait for store  reads that miss  to ideal  \
+            "system       phase      fetches  over 5 ms  wait for store  slow disk reads  reads that miss  to ideal  \
              standby misses  fetch p99 ms  errors  SSD GB/day  downloads"
         )?;
         let format_ratio =
@@ -134,12 +125,13 @@ impl fmt::Display for TierReport {
             let total = &result.trial.run.total;
             writeln!(
                 output,
-                "{:12} {:10} {:7} {:9.3}% {:14.3}% {:15.4}% {:>9} {:>15} {:13.2} {:7} {:11.0} {:>10}",
+                "{:12} {:10} {:7} {:9.3}% {:14.3}% {:16} {:15.4}% {:>9} {:>15} {:13.2} {:7} {:11.0} {:>10}",
                 result.system,
                 result.phase,
                 total.counts.fetches,
                 result.slow_fetch_share * 100.0,
                 result.store_reads_per_fetch.min(1.0) * 100.0,
+                result.slow_disk_reads,
                 result.store_reads_per_present_row * 100.0,
                 format_ratio(result.ideal_miss_ratio),
                 result

@@ -2,7 +2,6 @@
 //! how many wait for the store.
 
 use std::ops::Range;
-use std::thread::ScopedJoinHandle;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -19,7 +18,6 @@ use super::roofline::{FetchPattern, Roofline, RooflineResult};
 use super::system::{Program, System};
 use super::tier_report::{PhaseResult, TierReport};
 use super::trial::{Experiment, Trial};
-use crate::earlier_writes::fetch_status;
 use crate::mixed::{Backfill, OfferedLoad, TableSpec, Workload};
 use crate::options::{RowType, SizeRange};
 
@@ -251,10 +249,8 @@ impl TierArgs {
         }
         let rows_per_second = self.get_total_rate(self.read_rate);
         let pattern = FetchPattern { rows_per_second, width: self.fetch_width, row_bytes };
-        let node_count = usize::from(self.machine.nodes);
-        let cpus = deployment.cpus.generator.iter().copied().cycle().take(node_count);
-        let byte_count = self.ssd_size.0 as usize * node_count;
-        Roofline::create(&self.machine.disk_dir, byte_count, cpus, pattern)
+        let byte_count = self.ssd_size.0 as usize * usize::from(self.machine.nodes);
+        Roofline::create(&self.machine, deployment, byte_count, pattern)
             .inspect_err(|error| {
                 eprintln!("warning: no roofline, which needs io_uring and direct I/O: {error:#}")
             })
@@ -346,45 +342,26 @@ impl Run<'_> {
         has_stall: bool,
     ) -> anyhow::Result<(Trial, Option<RooflineResult>)> {
         let Self { args, experiment, roofline, backfill_rows, .. } = self;
-        let (deployment, duration) = (&experiment.deployment, args.duration);
-        let (addresses, credentials) =
-            (deployment.addresses.clone(), deployment.credentials.clone());
-        let server_ids = deployment.list_server_ids();
-        let count_rows = || {
-            let statuses =
-                addresses.iter().filter_map(|address| fetch_status(*address, &credentials));
-            count_fetched_rows(&Vec::from_iter(statuses))
-        };
+        let (server_ids, duration) = (experiment.deployment.list_server_ids(), args.duration);
         let start_stall = || {
             std::thread::sleep(duration / STALL_DELAY_DIVISOR);
             server_ids.iter().try_for_each(|id| kill_process(*id, Signal::USR1))
         };
-        experiment.session.alternates_with_roofline = roofline.is_some();
+        let run_traffic = |experiment: &mut _| {
+            args.run_traffic(experiment, backfill_rows.clone(), backfill_count)
+        };
         std::thread::scope(|scope| {
             let stall_thread = has_stall.then(|| scope.spawn(start_stall));
-            let roofline_thread = (roofline.as_mut())
-                .map(|roofline| scope.spawn(|| roofline.measure_latency(duration, count_rows)));
-            let trial = args.run_traffic(experiment, backfill_rows.clone(), backfill_count)?;
-            join_thread(stall_thread).context("cannot start the disk stall")?;
-            let roofline = join_thread(roofline_thread).context("a read of the roofline failed")?;
-            Ok((trial, roofline.flatten()))
+            let measurements = match roofline {
+                Some(roofline) => roofline.run_in_turns(experiment, duration, run_traffic)?,
+                None => (run_traffic(experiment)?, None),
+            };
+            let stall =
+                stall_thread.map(|thread| thread.join().expect("the stall's thread panicked"));
+            stall.transpose().context("cannot start the disk stall")?;
+            Ok(measurements)
         })
     }
-}
-
-fn join_thread<T, E>(thread: Option<ScopedJoinHandle<'_, Result<T, E>>>) -> Result<Option<T>, E> {
-    thread.map(|thread| thread.join().expect("a thread of the phase panicked")).transpose()
-}
-
-/// Returns the rows that clients' reads have found on the nodes' SSDs, and all rows that they asked for.
-fn count_fetched_rows(statuses: &[Value]) -> [f64; 2] {
-    let sum_counter = |section: &str, name: &str| -> f64 {
-        statuses.iter().filter_map(|status| status[section][name].as_f64()).sum()
-    };
-    [
-        sum_counter("disk_cache", "hits_total") - sum_counter("disk_cache", "load_hits_total"),
-        sum_counter("row_cache", "hits_total") + sum_counter("row_cache", "misses_total"),
-    ]
 }
 
 /// Returns the bytes that the nodes have downloaded since their start, divided by those of their tables.

@@ -4,6 +4,7 @@
 //! interference from the nodes' writes and from the host. See `journal/ssd-fetch-latency.md`.
 
 mod reader;
+mod trial;
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -12,11 +13,16 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::time::Duration;
 
+use anyhow::ensure;
 use rand::{Rng, RngCore};
 use rand_distr::Exp1;
 use serde::Serialize;
 
 use self::reader::{PAGE_BYTES, PlannedRead, Reader};
+use self::trial::ReadCounts;
+pub use self::trial::RooflineRatios;
+use super::deployment::Deployment;
+use super::options::MachineOptions;
 use super::scratch_directory::ScratchDirectory;
 use crate::options::SizeRange;
 use crate::statistics::{Latency, LatencyHistogram};
@@ -38,7 +44,7 @@ pub struct FetchPattern {
 #[derive(Serialize)]
 pub struct RooflineResult {
     pub fetches: usize,
-    /// The mean. It follows the rows that the nodes found on their SSDs for a fetch.
+    /// The mean. It follows the rows that the nodes read from their SSDs for a fetch.
     pub disk_reads_per_fetch: f64,
     pub fetch_latency: Latency,
 }
@@ -60,17 +66,19 @@ fn create_data_file(path: &Path) -> io::Result<File> {
 }
 
 impl Roofline {
-    /// Writes files of `byte_count` in all, up to 512 MiB. `cpus` has one element for each node.
+    /// Writes files of `byte_count` in all, up to 512 MiB. Its threads share the generator's CPUs.
     pub fn create(
-        parent_directory: &Path,
+        machine: &MachineOptions,
+        deployment: &Deployment,
         byte_count: usize,
-        cpus: impl Iterator<Item = usize>,
         pattern: FetchPattern,
     ) -> anyhow::Result<Self> {
+        let cpus = deployment.cpus.generator.iter().copied().cycle().take(machine.nodes.into());
+        ensure!(pattern.row_bytes < FILE_BYTES, "rows have {} bytes on average", pattern.row_bytes);
         let max_page_count = pattern.row_bytes.div_ceil(PAGE_BYTES) + 1;
         let readers = cpus.map(|cpu| Ok((Reader::new(max_page_count)?, cpu)));
         let readers = readers.collect::<io::Result<_>>()?;
-        let directory = ScratchDirectory::create(parent_directory)?;
+        let directory = ScratchDirectory::create(&machine.disk_dir)?;
         let files = (0..(byte_count / FILE_BYTES).clamp(1, MAX_FILE_COUNT))
             .map(|index| create_data_file(&directory.path().join(index.to_string())))
             .collect::<io::Result<_>>()?;
@@ -78,21 +86,19 @@ impl Roofline {
     }
 
     /// Reads in each of its slots that ends within `duration`, and returns `None` if there was none.
-    /// `count_rows` returns the totals of the rows that fetches found on the nodes' SSDs, and of all their rows.
-    pub fn measure_latency(
+    fn measure_latency(
         &mut self,
         duration: Duration,
-        count_rows: impl Fn() -> [f64; 2],
+        count_reads: impl Fn() -> ReadCounts,
     ) -> io::Result<Option<RooflineResult>> {
-        let ([initial_hit_count, initial_row_count], start_time) =
-            (count_rows(), read_monotonic_clock());
+        let (mut counts, start_time) = (count_reads(), read_monotonic_clock());
         let (mut histogram, mut fetch_count, mut read_count) = (LatencyHistogram::default(), 0, 0);
         let mut slot = find_roofline_slot(start_time + SLOT_DURATION);
         while slot.end <= start_time + duration {
             std::thread::sleep(slot.start.saturating_sub(read_monotonic_clock()) + GUARD_DURATION);
-            let [hit_count, row_count] = count_rows();
-            let hit_share =
-                (hit_count - initial_hit_count) / (row_count - initial_row_count).max(1.0);
+            // Only the preceding slot counts, because the share falls while the RAM caches warm.
+            let earlier_counts = std::mem::replace(&mut counts, count_reads());
+            let hit_share = counts.compute_disk_share(earlier_counts);
             let times = read_monotonic_clock() + GUARD_DURATION..slot.end - GUARD_DURATION;
             let (planned_count, plans) = self.plan_reads(times, hit_share);
             for latency in self.run_reads(planned_count, &plans)? {
