@@ -1,10 +1,11 @@
-"""Print the cost of small changes to large values, and their effect on an unrelated read.
+"""Print the cost of small changes to large values, and their effect on unrelated reads and writes.
 
 Each run starts a new node on one CPU. One connection sends the changes at a fixed rate, to random
 keys. A reply that is neither the expected one nor a refusal ends the run.
 """
 
 import argparse
+import math
 import os
 import random
 import socket
@@ -13,6 +14,7 @@ import tempfile
 import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from benchmarks.commands.families import read_cpu_seconds
@@ -84,15 +86,20 @@ def send_changes(port: int, steps: list[Step], rate: int) -> int:
         return success_count
 
 
-def measure_reads(port: int, end: threading.Event, latencies_ms: list[float]) -> None:
-    """Read an absent key every 2 ms, and measure from the intended send time."""
+def measure_requests(
+    port: int, request: bytes, interval_s: float, end: threading.Event
+) -> list[float]:
+    """Return the sorted latencies in ms from the intended send times. A failure's is infinite."""
     with socket.create_connection((HOST, port), 120) as connection:
-        send_time = time.monotonic()
+        connection.sendall(b"CLIENT ROUTING DIRECT\r\n")
+        connection.recv(1024)
+        send_time, latencies_ms = time.monotonic(), []
         while not end.wait(send_time - time.monotonic()):
-            connection.sendall(b"GET unrelated\r\n")
-            connection.recv(1024)
-            latencies_ms.append((time.monotonic() - send_time) * 1000)
-            send_time += 0.002
+            connection.sendall(request)
+            has_failed = connection.recv(1024).startswith(b"-")
+            latencies_ms.append(math.inf if has_failed else (time.monotonic() - send_time) * 1000)
+            send_time += interval_s
+        return sorted(latencies_ms)
 
 
 def measure_node(binary: str, cpu: int, options: argparse.Namespace) -> list[float]:
@@ -101,7 +108,7 @@ def measure_node(binary: str, cpu: int, options: argparse.Namespace) -> list[flo
     load_count = size if load is extend_string else LOAD_COUNT
     ranges = [range(start, min(size, start + load_count)) for start in range(0, size, load_count)]
     load_steps = [load("KEY", events) for events in ranges]
-    events = range(size, size + options.rate * options.seconds)
+    events = range(size, size + options.rate * (options.warm_up_seconds + options.seconds))
     steps = [change(random.choice(keys), range(event, event + 1)) for event in events]
 
     def read_totals() -> list[float]:
@@ -111,7 +118,7 @@ def measure_node(binary: str, cpu: int, options: argparse.Namespace) -> list[flo
 
     with tempfile.TemporaryDirectory() as path, LocalCluster(binary, Path(path), 1) as cluster:
         cluster.start_stand_in()
-        cluster.initialize_store(3)
+        cluster.initialize_store(options.namespaces)
         cluster.spawn_node(0, cpus=[cpu], memory_limit=options.memory_limit, disk_cache="1GiB")
         cluster.wait_until_converged()
         port, end = cluster.ports[0], threading.Event()
@@ -122,17 +129,20 @@ def measure_node(binary: str, cpu: int, options: argparse.Namespace) -> list[flo
                 (text.replace("KEY", key), reply) for key in group for text, reply in load_steps
             )
             run_steps(port, [encode_steps(loads)])
-        latencies_ms: list[float] = []
-        reader = threading.Thread(target=measure_reads, args=(port, end, latencies_ms), daemon=True)
-        start_totals = read_totals()
-        reader.start()
-        success_count = send_changes(port, steps, options.rate)
-        end.set()
-        reader.join()
+        warm_up_count = options.rate * options.warm_up_seconds
+        send_changes(port, steps[:warm_up_count], options.rate)
+        start_totals, steps = read_totals(), steps[warm_up_count:]
+        with ThreadPoolExecutor() as executor:
+            reads = executor.submit(measure_requests, port, b"GET absent\r\n", 0.002, end)
+            writes = executor.submit(measure_requests, port, b"INCR small\r\n", 0.25, end)
+            try:
+                success_count = send_changes(port, steps, options.rate)
+            finally:
+                end.set()
         totals = zip(start_totals, read_totals(), strict=True)
-    latencies_ms.sort()
     costs = [(after - before) / max(1, success_count) for before, after in totals]
-    tail_ms = [latencies_ms[len(latencies_ms) * 99 // 100], latencies_ms[-1]]
+    reads_ms, writes_ms = reads.result(), writes.result()
+    tail_ms = [reads_ms[len(reads_ms) * 99 // 100], reads_ms[-1], writes_ms[-1]]
     return [100 * success_count / len(steps), *costs, *tail_ms]
 
 
@@ -144,15 +154,18 @@ def main() -> None:
     parser.add_argument("--keys", type=int, default=3)
     parser.add_argument("--rate", type=int, default=1000, help="changes per second")
     parser.add_argument("--seconds", type=int, default=30)
+    parser.add_argument("--warm-up-seconds", type=int, default=0)
+    parser.add_argument("--namespaces", type=int, default=3)
     parser.add_argument("--memory-limit", default="4GiB")
     parser.add_argument("--runs", type=int, default=3)
     options = parser.parse_args()
     *client_cpus, server_cpu = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, client_cpus)
-    print("| Server | Successful % | CPU µs | Log, flush, compaction bytes | Read p99, max ms |")
+    print("| Server | Successful % | CPU µs | Log, flush, compaction bytes ", end="")
+    print("| Other reads: p99, max ms | Other writes: max ms |")
     for binary in options.binaries * options.runs:
         figures = measure_node(binary, server_cpu, options)
-        row = "| {} | {:.1f} | {:.0f} | {:.0f}, {:.0f}, {:.0f} | {:.1f}, {:.1f} |"
+        row = "| {} | {:.1f} | {:.0f} | {:.0f}, {:.0f}, {:.0f} | {:.1f}, {:.1f} | {:.0f} |"
         print(row.format(binary, *figures), flush=True)
 
 

@@ -193,6 +193,9 @@ impl WriteContext<'_> {
     /// Stores the edited hash with the key's expiry time, or deletes the key if no field remains.
     fn update_hash(&mut self, old: &OldValue, mut editor: HashEditor<'_>) -> CommandResult {
         let key = self.arguments.get(1);
+        if !self.keyspace.admit_change(key, old.view()) {
+            return Ok(());
+        }
         // Building pages costs more than one copy, so it pays off only for a hash that changes often.
         if editor.is_wide() && !self.keyspace.is_recently_written(key) {
             editor.disable_paging();
@@ -215,6 +218,7 @@ impl WriteContext<'_> {
         let key = self.arguments.get(1);
         match key_ms.filter(|_| record.get_expiry_ms().is_some()) {
             _ if self.is_elapsed(key_ms) => return self.delete_key(),
+            _ if !self.keyspace.admit_change(key, Some(record)) => return,
             Some(key_ms) if record.get_length() > MIN_PATCHED_BYTES => {
                 self.keyspace.patch_record(key, RecordPatch::KeyExpiry(key_ms));
             }

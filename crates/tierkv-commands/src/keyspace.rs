@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tierkv_format::edit::Editor;
 use tierkv_format::hash::{HashEntry, HashView};
 use tierkv_format::ledger::find_ttl_class;
-use tierkv_format::paged::{PagedValue, ValueUpdate};
+use tierkv_format::paged::{MIN_LARGE_VALUE_BYTES, PagedValue, ValueUpdate};
 use tierkv_format::record::RecordPatch;
 use tierkv_format::restore_entry::RestoreEntry;
 use tierkv_format::{Expiry, Key, Record, RecordKind, RecordRef};
@@ -33,6 +33,11 @@ pub trait Keyspace {
 
     /// Returns whether `key`, which was read, has a write that is not flushed.
     fn is_recently_written(&self, _key: &[u8]) -> bool {
+        true
+    }
+
+    /// Returns false if the request must fail instead of changing the large record that it read of `key`.
+    fn admit_large_change(&mut self, _key: &[u8]) -> bool {
         true
     }
 
@@ -101,6 +106,13 @@ pub trait Keyspace {
 }
 
 impl dyn Keyspace + '_ {
+    /// Call it before the work of changing a part of `old`, the record of `key`. After false, write nothing.
+    #[inline]
+    pub(crate) fn admit_change(&mut self, key: &[u8], old: Option<RecordRef<'_>>) -> bool {
+        old.is_none_or(|old| old.get_length() < MIN_LARGE_VALUE_BYTES)
+            || self.admit_large_change(key)
+    }
+
     /// Call it when the expiry time of the existing `field`, or else of `key`, changes.
     #[inline]
     pub(crate) fn record_expiry_change(

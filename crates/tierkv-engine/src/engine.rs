@@ -22,11 +22,13 @@ use crate::config::EngineConfig;
 use crate::error::EngineError;
 use crate::foreign_cache::ForeignTrees;
 use crate::ingest::RecentBatches;
+use crate::large_value_limit::LargeValueLimit;
 use crate::maintenance::flush_limit::FlushLimit;
 use crate::maintenance::scrub_limit::ScrubLimit;
 use crate::manifest::Head;
 use crate::namespace::Namespace;
 use crate::replica::ReplicaRegistry;
+use crate::rows::QueueLender;
 use crate::settings::{ClusterSettings, CurrentRevision};
 use crate::statistics::{Counters, EngineStatistics};
 use crate::stream::StreamRegistry;
@@ -48,6 +50,8 @@ pub struct Engine {
     pub(crate) row_cache: Arc<RowCache>,
     pub(crate) config: EngineConfig,
     pub(crate) queue_memory: MemoryPool,
+    pub(crate) queue_lender: Arc<QueueLender>,
+    pub(crate) large_value_limit: LargeValueLimit,
     pub(crate) memtable_memory: MemoryPool,
     pub(crate) read_memory: MemoryPool,
     pub(crate) block_filter_memory: MemoryPool,
@@ -90,13 +94,16 @@ impl Engine {
         if cluster_record.features.contains(Feature::PagedFilters) {
             tree_context.enable_paged_filters();
         }
+        let queue_memory = MemoryPool::new(config.write_queue_bytes);
         let engine = Arc::new(Self {
             env: tree_context.env.clone(),
             store: tree_context.store.clone(),
             time_source: TimeSource::start(&tree_context.env, &tree_context.store),
             tree_context,
             row_cache,
-            queue_memory: MemoryPool::new(config.write_queue_bytes),
+            queue_lender: QueueLender::new(queue_memory.clone()),
+            queue_memory,
+            large_value_limit: LargeValueLimit::default(),
             memtable_memory: MemoryPool::new(config.memtable_memory_bytes),
             read_memory: MemoryPool::new(config.read_memory_bytes),
             block_filter_memory: MemoryPool::new(config.block_filter_bytes),
@@ -150,11 +157,16 @@ impl Engine {
     }
 
     pub fn get_write_queue_limit(&self) -> usize {
-        self.queue_memory.get_limit_bytes()
+        self.queue_lender.get_total_bytes()
     }
 
     pub fn set_write_queue_limit(&self, limit_bytes: usize) {
-        self.queue_memory.set_limit_bytes(limit_bytes);
+        self.queue_lender.set_total_bytes(limit_bytes);
+    }
+
+    /// Returns the memory for the pages of the large values that are being changed.
+    pub(crate) fn get_large_value_limit_bytes(&self) -> usize {
+        self.row_cache.get_lendable_bytes() + self.queue_lender.get_lendable_bytes()
     }
 
     pub fn get_config(&self) -> &EngineConfig {

@@ -46,6 +46,11 @@ pub enum WriteError {
     NotOwner,
     #[error("the write queue is full")]
     QueueFull,
+    #[error(
+        "the large hashes and collections that are being changed have used up their share of \
+         memory_limit; the write to this one was not applied"
+    )]
+    TooManyLargeValues,
     /// The request exceeds a fixed limit, so a repeat fails too unless the stored rows have changed.
     #[error("{0}")]
     TooLarge(&'static str),

@@ -26,6 +26,7 @@ mod expiry;
 mod following_logs;
 mod foreign_cache;
 mod ingest;
+mod large_value_limit;
 mod ledger;
 mod log;
 mod log_reader;

@@ -15,6 +15,10 @@ define_statistics! {
         queue_limit_bytes: u64 => Gauge,
         /// The memory of the committed rows that are not flushed yet.
         memtable_bytes: u64 => Gauge,
+        /// The memory of the large hashes and collections that are being changed.
+        large_value_bytes: u64 => Gauge,
+        /// The limit of `large_value_bytes`, beyond which changes of further ones get `OOM`.
+        large_value_limit_bytes: u64 => Gauge,
         /// The memory of the keys that are blocked after `ERASE`.
         block_filter_bytes: u64 => Gauge,
         /// The namespaces of other nodes of which this node has a replica.
@@ -111,7 +115,10 @@ impl EngineStatistics {
             queue_bytes: engine.queue_memory.get_used_bytes() as u64,
             queue_limit_bytes: engine.queue_memory.get_limit_bytes() as u64,
             memtable_bytes: (engine.memtable_memory.get_used_bytes()
-                + engine.row_cache.get_lent_bytes()) as u64,
+                + engine.row_cache.get_lent_bytes()
+                + engine.queue_lender.get_lent_bytes()) as u64,
+            large_value_bytes: engine.large_value_limit.get_used_bytes() as u64,
+            large_value_limit_bytes: engine.get_large_value_limit_bytes() as u64,
             block_filter_bytes: engine.block_filter_memory.get_used_bytes() as u64,
             replica_count: engine.replicas.count_started_replicas() as u64,
             replica_bytes: engine.replicas.memory.get_used_bytes() as u64,

@@ -38,6 +38,7 @@ pub(crate) enum Failure {
     StaleConnection,
     Corrupt(String),
     WriteQueueFull,
+    TooManyLargeValues,
     ClientBuffersFull,
     Indeterminate(&'static str),
     /// A write to several slots failed in some of them.
@@ -154,7 +155,10 @@ impl Failure {
             | Self::WriteExpired
             | Self::WriteSuperseded => 2,
             Self::Corrupt(_) => 3,
-            Self::WriteQueueFull | Self::ClientBuffersFull | Self::NoCredit { .. } => 4,
+            Self::WriteQueueFull
+            | Self::TooManyLargeValues
+            | Self::ClientBuffersFull
+            | Self::NoCredit { .. } => 4,
             Self::Indeterminate(_) | Self::PartialWrite => 5,
             Self::NoWatch(_) => 6,
             Self::UsedId | Self::ExpiredId => 7,
@@ -194,6 +198,9 @@ impl Failure {
                 Self::StaleConnection => "this connection predates a failover; reconnect",
                 Self::Corrupt(reason) | Self::Invalid(reason) | Self::LostDeletes(reason) => reason,
                 Self::Erased => return write!(formatter, "{}", tierkv_engine::WriteError::Erased),
+                Self::TooManyLargeValues => {
+                    return write!(formatter, "{}", tierkv_engine::WriteError::TooManyLargeValues);
+                }
                 Self::WriteQueueFull => "the write queue is full; the write was not applied",
                 Self::ClientBuffersFull | Self::NoCredit { .. } => {
                     "the client buffer limit is reached; the command was not applied"

@@ -235,6 +235,7 @@ impl Worker {
                 )
             }
             WriteError::QueueFull => Failure::WriteQueueFull,
+            WriteError::TooManyLargeValues => Failure::TooManyLargeValues,
             WriteError::Erased => Failure::Erased,
             WriteError::PossiblyErased => Failure::Corrupt(error.to_string()),
             WriteError::Read(error) => self.convert_read_error(guard, error).await,

@@ -312,6 +312,7 @@ impl NamedProcess {
             request_id: None,
             watches: Vec::new(),
             replaces_records: false,
+            changes_records: false,
             imported_fields: Vec::new(),
             evaluate: Box::new(move |transaction| evaluate(transaction, key.view())),
         }

@@ -16,17 +16,22 @@ pub struct CacheLoan {
     pub(super) byte_count: usize,
 }
 
+impl CacheUsage {
+    pub fn get_lendable_bytes(&self) -> usize {
+        (self.capacity_bytes.load(Relaxed) / 4 * 3).min(MAX_LENT_BYTES)
+    }
+}
+
 impl CacheLoan {
     pub fn get_byte_count(&self) -> usize {
         self.byte_count
     }
 
-    /// Changes the loan to `requested_bytes`, or to as much as is available.
-    pub fn resize(&mut self, requested_bytes: usize) {
-        let CacheUsage { capacity_bytes, lent_bytes, .. } = &*self.usage;
-        let limit_bytes = (capacity_bytes.load(Relaxed) / 4 * 3).min(MAX_LENT_BYTES);
+    /// Changes the loan to `requested_bytes`, or to as much as leaves `reserved_bytes` to other loans.
+    pub fn resize(&mut self, requested_bytes: usize, reserved_bytes: usize) {
+        let limit_bytes = self.usage.get_lendable_bytes().saturating_sub(reserved_bytes);
         let former_bytes = self.byte_count;
-        let _ = lent_bytes.fetch_update(Relaxed, Relaxed, |total_bytes| {
+        let _ = self.usage.lent_bytes.fetch_update(Relaxed, Relaxed, |total_bytes| {
             let other_bytes = total_bytes - former_bytes;
             self.byte_count = requested_bytes.min(limit_bytes.saturating_sub(other_bytes));
             (self.byte_count != former_bytes).then_some(other_bytes + self.byte_count)
@@ -36,6 +41,6 @@ impl CacheLoan {
 
 impl Drop for CacheLoan {
     fn drop(&mut self) {
-        self.resize(0);
+        self.resize(0, 0);
     }
 }

@@ -215,6 +215,11 @@ impl RowCache {
         self.state.usage.lent_bytes.load(Relaxed)
     }
 
+    /// Returns the limit of all loans.
+    pub fn get_lendable_bytes(&self) -> usize {
+        self.state.usage.get_lendable_bytes()
+    }
+
     pub fn create_loan(&self) -> CacheLoan {
         CacheLoan { usage: self.state.usage.clone(), byte_count: 0 }
     }

@@ -9,12 +9,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use crossbeam_utils::CachePadded;
 use smallvec::SmallVec;
 use tierkv_format::key::is_request;
+use tierkv_format::paged::MIN_LARGE_VALUE_BYTES;
 use tokio::sync::Notify;
 
 use super::version::Row;
 
-/// A smaller dirty row always counts against the memtables.
-const MIN_BORROWING_ROW_BYTES: usize = 256 << 10;
 /// An index reports a change once it exceeds this fraction of the capacity.
 const REPORT_DIVISOR: usize = 1 << 16;
 
@@ -33,8 +32,8 @@ impl Usage {
     #[inline]
     pub(super) fn from_row(row: Row<'_>, is_on_probation: bool) -> Self {
         let byte_count = row.get_charged_bytes();
-        let is_large_and_paged =
-            byte_count >= MIN_BORROWING_ROW_BYTES && row.get_record().get_paged_value().is_some();
+        let is_large_and_paged = row.get_record().get_paged_value().is_some()
+            && row.get_record().get_length() >= MIN_LARGE_VALUE_BYTES;
         Self {
             byte_count,
             large_paged_bytes: if is_large_and_paged { byte_count } else { 0 },

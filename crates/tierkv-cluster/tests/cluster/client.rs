@@ -57,6 +57,7 @@ pub async fn run_request(guard: &NamespaceGuard, key: OwnedKey, request: Request
         request_id: None,
         watches: Vec::new(),
         replaces_records: false,
+        changes_records: false,
         imported_fields: Vec::new(),
         evaluate: Box::new(move |transaction| {
             let value =

@@ -208,6 +208,9 @@ impl WriteContext<'_> {
             return Ok(());
         }
         let Target { key, kind, ref old, .. } = *target;
+        if !self.keyspace.admit_change(key, old.view()) {
+            return Ok(());
+        }
         self.keyspace.apply_update(
             key,
             kind,
@@ -224,7 +227,11 @@ impl WriteContext<'_> {
         (destination, insertion): (&Target<'_>, &CollectionEditor<'_>),
         member: &[u8],
     ) -> CommandResult {
-        let (Target { key, kind, old, .. }, update) = (source, removal.create_update()?);
+        let Target { key, kind, old, .. } = source;
+        if !self.keyspace.admit_change(key, old.view()) {
+            return Ok(());
+        }
+        let update = removal.create_update()?;
         self.update_collection(destination, insertion)?;
         self.keyspace.apply_update(key, *kind, old.get_expiry_ms(), update, Some(removal))?;
         self.keyspace.record_field_deletion(key, member);

@@ -49,6 +49,9 @@ impl Namespace {
         are_logs_due: bool,
     ) {
         let size = self.rows.measure_unflushed();
+        if size.paged_bytes > size.lent_bytes {
+            self.engine.flush_idle_large_values();
+        }
         if !size.is_flush_running
             && (is_requested
                 || self.is_flush_due(size)
@@ -56,7 +59,7 @@ impl Namespace {
         {
             let (first_batch, last_batch) =
                 (manifest.get_flushed_batch() + 1, self.writer.begin_flush());
-            let flush = self.clone().run_flush(first_batch, last_batch, size.memory_bytes);
+            let flush = self.clone().run_flush(first_batch, last_batch, size);
             self.spawn_task(TaskClass::Background, flush.map(drop));
         }
     }
@@ -66,14 +69,12 @@ impl Namespace {
         self: Arc<Self>,
         first_batch: u64,
         last_batch: u64,
-        byte_count: usize,
+        size: UnflushedSize,
     ) -> Result<(), EngineError> {
         self.progress.wait_for_batch(last_batch).await.map_err(|_| EngineError::Fenced)?;
         let flush = async {
-            let _permit =
-                self.engine.flush_limit.acquire_permit(&self.engine.env, byte_count).await;
-            let rows =
-                self.rows.collect_flush_rows(last_batch, &self.engine.memtable_memory).await?;
+            let _permit = self.engine.flush_limit.acquire_permit(&self.engine.env, size).await;
+            let rows = self.rows.collect_flush_rows(last_batch, &self.engine).await?;
             // A bounded run count bounds the manifest and the cost of a read.
             let has_room = |_: &_| self.get_tree().is_ok_and(|tree| tree.get_debt() < 1.0);
             self.wait_until_published(has_room).await?;

@@ -7,6 +7,8 @@ use tierkv_runtime::Env;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
+use crate::rows::UnflushedSize;
+
 const CAPACITY_BYTES: usize = 64 << 20;
 const MIN_FLUSH_COUNT: usize = 4;
 const MAX_FLUSH_COUNT: usize = 128;
@@ -15,25 +17,31 @@ const BACKLOG_DELAY: Duration = Duration::from_millis(300);
 /// Flushes that hang or fail delay the others by at most this much more.
 const MAX_BACKLOG_WAIT: Duration = Duration::from_secs(10);
 
-pub(crate) struct FlushLimit(Semaphore);
+pub(crate) struct FlushLimit {
+    semaphore: Semaphore,
+    capacity_bytes: usize,
+}
 
 impl FlushLimit {
     /// A flush holds two copies of its rows, so a small `pool_bytes` of unflushed rows allows fewer.
     pub fn new(pool_bytes: usize) -> Self {
-        Self(Semaphore::new(
-            (pool_bytes / 2).clamp(CAPACITY_BYTES / MIN_FLUSH_COUNT, CAPACITY_BYTES),
-        ))
+        let capacity_bytes =
+            (pool_bytes / 2).clamp(CAPACITY_BYTES / MIN_FLUSH_COUNT, CAPACITY_BYTES);
+        Self { semaphore: Semaphore::new(capacity_bytes), capacity_bytes }
     }
 
     /// Waits in order of arrival. After `None`, the flush runs without a permit.
     pub async fn acquire_permit(
         &self,
         env: &Env,
-        byte_count: usize,
+        size: UnflushedSize,
     ) -> Option<SemaphorePermit<'_>> {
-        let weight =
-            byte_count.clamp(CAPACITY_BYTES / MAX_FLUSH_COUNT, CAPACITY_BYTES / MIN_FLUSH_COUNT);
-        let mut permit = std::pin::pin!(self.0.acquire_many(weight as u32));
+        let weight = size
+            .memory_bytes
+            .clamp(CAPACITY_BYTES / MAX_FLUSH_COUNT, CAPACITY_BYTES / MIN_FLUSH_COUNT);
+        // No pool bounds the copies of lent rows, so they count in full.
+        let weight = (weight + size.lent_bytes).min(self.capacity_bytes);
+        let mut permit = std::pin::pin!(self.semaphore.acquire_many(weight as u32));
         if let Ok(permit) = timeout(BACKLOG_DELAY, &mut permit).await {
             return permit.ok();
         }
@@ -51,9 +59,10 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn fifth_large_flush_waits_for_a_bounded_time() {
         let (env, limit) = (Env::for_test(1), FlushLimit::new(1 << 30));
-        let permits = join_all([(); 5].map(|()| limit.acquire_permit(&env, 1 << 30))).await;
+        let size = UnflushedSize { memory_bytes: 1 << 30, ..UnflushedSize::default() };
+        let permits = join_all([(); 5].map(|()| limit.acquire_permit(&env, size))).await;
         assert!(permits.iter().map(Option::is_some).eq([true, true, true, true, false]));
         drop(permits);
-        assert!(limit.acquire_permit(&env, 1 << 30).await.is_some());
+        assert!(limit.acquire_permit(&env, size).await.is_some());
     }
 }

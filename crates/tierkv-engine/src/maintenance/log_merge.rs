@@ -69,8 +69,8 @@ impl Namespace {
     ) -> Result<Option<(Arc<[u64]>, usize)>, EngineError> {
         let (engine, (first_batch, last_batch)) =
             (&self.engine, merge.batches.clone().into_inner());
-        let _permit = engine.flush_limit.acquire_permit(&engine.env, merge.byte_count).await;
-        let rows = self.rows.collect_merged_rows(&merge, &engine.memtable_memory).await?;
+        let _permit = engine.flush_limit.acquire_permit(&engine.env, merge.size).await;
+        let rows = self.rows.collect_merged_rows(&merge, engine).await?;
         let records = rows.list_records(|_| ()).await;
         if records.is_empty() {
             return Ok(None);
@@ -89,7 +89,7 @@ impl Namespace {
         drop((records, rows));
 
         let (byte_count, _pending) = (bytes.len(), engine.pending_uploads.add_upload());
-        let _reservation = engine.memtable_memory.force_reserve(byte_count);
+        let _reservation = engine.queue_memory.force_reserve(byte_count);
         let key = id.get_object_key(self.id, SegmentKind::Log);
         engine.store.create(&key, bytes, Priority::Warmup).await?;
         let log = LogEntry {

@@ -9,6 +9,7 @@ mod flush;
 pub(crate) mod flush_limit;
 mod garbage_planner;
 mod idle_flush;
+mod idle_large_values;
 mod log_merge;
 mod log_recovery;
 mod merge_delay;

@@ -4,13 +4,14 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use tierkv_cache::{CacheLoan, LockedIndex};
+use tierkv_cache::LockedIndex;
 use tierkv_format::Position;
 use tierkv_format::key::is_request;
 use tierkv_runtime::{MemoryPool, Reservation};
 
 use super::large_values::{LargeValues, LargeWrite};
 use super::merged_positions::MergedPositions;
+use super::page_memory::PageLoan;
 
 struct DirtyBatch {
     number: u64,
@@ -25,6 +26,10 @@ pub(crate) struct UnflushedSize {
     /// changes after a flush would log again.
     pub log_bytes: usize,
     pub memory_bytes: usize,
+    /// The memory of the large rows in pages.
+    pub paged_bytes: usize,
+    /// The part of `paged_bytes` that `memory_bytes` omits, because a loan covers it.
+    pub lent_bytes: usize,
     pub batch_count: usize,
     pub data_key_count: usize,
     /// The large values that a flush would write whole, and that their next changes would log whole.
@@ -40,6 +45,7 @@ pub(super) struct DirtyBatches {
     batches: Vec<DirtyBatch>,
     position_count: usize,
     log_bytes: usize,
+    paged_bytes: usize,
     data_key_count: usize,
     /// The last batch of the running flush.
     flush_cut: Option<u64>,
@@ -49,15 +55,16 @@ pub(super) struct DirtyBatches {
     /// The running flush keeps the replaced versions allocated.
     pub is_holding_versions: bool,
     reservation: Reservation,
-    pub loan: CacheLoan,
+    pub loan: PageLoan,
 }
 
 impl DirtyBatches {
-    pub fn new(pool: &MemoryPool, loan: CacheLoan) -> Self {
+    pub fn new(pool: &MemoryPool, loan: PageLoan) -> Self {
         Self {
             batches: Vec::new(),
             position_count: 0,
             log_bytes: 0,
+            paged_bytes: 0,
             data_key_count: 0,
             flush_cut: None,
             is_merging_logs: false,
@@ -94,7 +101,7 @@ impl DirtyBatches {
         let row_bytes = usage.byte_count - usage.large_paged_bytes.saturating_sub(uncovered_bytes);
         let position_bytes = self.position_count * size_of::<Position>();
         let byte_count = row_bytes + held_bytes + position_bytes + self.large_values.chain_bytes;
-        self.data_key_count = usage.data_key_count;
+        (self.paged_bytes, self.data_key_count) = (paged_bytes, usage.data_key_count);
         match byte_count.checked_sub(self.reservation.get_byte_count()) {
             _ if index.is_closed() => self.discard_batches(),
             Some(added_bytes) => self.reservation.force_grow(added_bytes),
@@ -104,8 +111,9 @@ impl DirtyBatches {
 
     pub fn get_size(&self) -> UnflushedSize {
         UnflushedSize {
-            // Pages take up to twice the encoded length.
-            log_bytes: self.log_bytes.saturating_sub(self.loan.get_byte_count() / 2),
+            log_bytes: self.log_bytes.saturating_sub(self.loan.get_byte_count()),
+            paged_bytes: self.paged_bytes,
+            lent_bytes: self.loan.get_byte_count(),
             memory_bytes: self.reservation.get_byte_count(),
             batch_count: self.batches.len(),
             data_key_count: self.data_key_count,
@@ -187,7 +195,9 @@ impl DirtyBatches {
         Some(positions[(random_number / self.batches.len()).checked_rem(positions.len())?])
     }
 
-    pub fn move_to_pool(&mut self, pool: &MemoryPool) {
+    /// Makes the rows those of an owned namespace, which count in `pool`.
+    pub fn move_to_owner(&mut self, pool: &MemoryPool) {
+        self.loan.is_owner = true;
         self.reservation = pool.force_reserve(self.reservation.get_byte_count());
     }
 }

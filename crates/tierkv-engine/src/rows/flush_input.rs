@@ -5,12 +5,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tierkv_cache::{OwnedRow, Row};
+use tierkv_format::paged::MIN_LARGE_VALUE_BYTES;
 use tierkv_format::{Position, Record, RecordKind, RecordRef};
 use tierkv_runtime::instrument::record_probe;
-use tierkv_runtime::{MemoryPool, Reservation, yield_if_due};
+use tierkv_runtime::{Reservation, yield_if_due};
 
 use super::large_values::EditChains;
-use super::{ROW_COST_BYTES, ROWS_PER_LOCK, RowState};
+use super::{ROW_COST_BYTES, ROWS_PER_LOCK, RowState, UnflushedSize};
+use crate::engine::Engine;
 use crate::error::ReadError;
 
 /// A shorter row is copied, so that the flush misses the CPU cache only once for it.
@@ -20,8 +22,7 @@ const BUFFER_BYTES: usize = 32 << 10;
 /// A running merge of the logs of `batches`.
 pub(crate) struct LogMerge {
     pub batches: RangeInclusive<u64>,
-    /// The memory of the unflushed rows.
-    pub byte_count: usize,
+    pub size: UnflushedSize,
     chains: EditChains,
 }
 
@@ -34,7 +35,7 @@ pub(crate) struct FlushRows {
     valueless_positions: Vec<Position>,
     /// The batch and the encoded record of each paged hash.
     paged_hashes: Vec<(u64, Bytes)>,
-    reservation: Reservation,
+    reservations: [Reservation; 2],
 }
 
 impl FlushRows {
@@ -73,9 +74,8 @@ impl RowState {
             index.hold_batch(Some(index.get_published_batch()));
             index.get_published_batch()
         });
-        let (byte_count, chains) =
-            (dirty.get_size().memory_bytes, dirty.large_values.take_chains());
-        LogMerge { batches: first_batch..=last_batch, byte_count, chains }
+        let (size, chains) = (dirty.get_size(), dirty.large_values.take_chains());
+        LogMerge { batches: first_batch..=last_batch, size, chains }
     }
 
     /// Ends the merge of `batches`. `merged_log` has the positions and the length of its published log.
@@ -95,22 +95,22 @@ impl RowState {
         self.index.update(|index| dirty.update_reservation(index));
     }
 
-    /// Returns the records of the merged log. Copies count in `pool`.
+    /// Returns the records of the merged log.
     pub async fn collect_merged_rows(
         &self,
         merge: &LogMerge,
-        pool: &MemoryPool,
+        engine: &Engine,
     ) -> Result<FlushRows, ReadError> {
-        self.collect_rows(merge.batches.clone(), &merge.chains, pool).await
+        self.collect_rows(merge.batches.clone(), &merge.chains, engine).await
     }
 
-    /// Returns the rows of the running flush, whose `cut` must be published. Copies count in `pool`.
+    /// Returns the rows of the running flush, whose `cut` must be published.
     pub async fn collect_flush_rows(
         &self,
         cut: u64,
-        pool: &MemoryPool,
+        engine: &Engine,
     ) -> Result<FlushRows, ReadError> {
-        self.collect_rows(0..=cut, &EditChains::default(), pool).await
+        self.collect_rows(0..=cut, &EditChains::default(), engine).await
     }
 
     /// Returns the last version of each key in `batches`, whose end is held, or its edit in `chains`.
@@ -118,7 +118,7 @@ impl RowState {
         &self,
         batches: RangeInclusive<u64>,
         chains: &EditChains,
-        pool: &MemoryPool,
+        engine: &Engine,
     ) -> Result<FlushRows, ReadError> {
         let mut merged = self.dirty.lock().merge_positions(0, batches.clone());
         let (first_batch, cut) = batches.into_inner();
@@ -127,7 +127,10 @@ impl RowState {
         let (mut parts, mut buffer) = (Vec::new(), bytes::BytesMut::new());
         let (mut record_count, mut valueless_positions, mut paged_hashes) =
             (0, Vec::new(), Vec::new());
-        let (mut positions, mut reservation) = (Vec::new(), pool.force_reserve(0));
+        let (mut positions, mut reservation) =
+            (Vec::new(), engine.memtable_memory.force_reserve(0));
+        // In the memtables' pool, the copies of large values would make the flushes of all others due.
+        let mut large_reservation = engine.queue_memory.force_reserve(0);
         loop {
             positions.clear();
             positions.extend(merged.by_ref().take(ROWS_PER_LOCK));
@@ -171,7 +174,10 @@ impl RowState {
                     record_probe("engine.paged_row_flushed");
                     row.view().get_record().append_encoded_in_steps(&mut bytes, yield_if_due).await;
                 }
-                reservation.force_grow(bytes.len());
+                match bytes.len() {
+                    length @ MIN_LARGE_VALUE_BYTES.. => large_reservation.force_grow(length),
+                    length => reservation.force_grow(length),
+                }
                 parts[part_index] = bytes.into();
                 if RecordRef::from_encoded(&parts[part_index]).get_kind() == RecordKind::Hash {
                     paged_hashes.push((row.view().get_batch(), parts[part_index].clone()));
@@ -187,7 +193,8 @@ impl RowState {
         self.index.update(|index| index.hold_batch(None));
         // A closed index has lost rows.
         self.get_base()?;
-        Ok(FlushRows { parts, record_count, valueless_positions, paged_hashes, reservation })
+        let reservations = [reservation, large_reservation];
+        Ok(FlushRows { parts, record_count, valueless_positions, paged_hashes, reservations })
     }
 
     /// Replaces the paged version of `batch` with its encoded `record`, which is read faster, unless
@@ -213,7 +220,7 @@ impl RowState {
             rows.parts.truncate(rows.parts.len().saturating_sub(ROWS_PER_LOCK));
             yield_if_due(ROWS_PER_LOCK * ROW_COST_BYTES).await;
         }
-        drop(rows.reservation);
+        drop(rows.reservations);
         for positions in rows.valueless_positions.chunks(ROWS_PER_LOCK) {
             self.prefetch_rows(positions.iter().copied());
             self.index.update(|index| {

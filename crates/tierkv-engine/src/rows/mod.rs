@@ -8,6 +8,7 @@ mod flush_input;
 mod large_values;
 mod loader;
 mod merged_positions;
+mod page_memory;
 mod replica;
 mod view;
 
@@ -19,7 +20,7 @@ use tierkv_format::edit::replay_edit;
 use tierkv_format::key::is_request;
 use tierkv_format::{Manifest, NamespaceId, Position, RecordKind, RecordRef};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
-use tierkv_runtime::{MemoryPool, yield_if_due};
+use tierkv_runtime::yield_if_due;
 use tierkv_tree::{LogContent, Tree};
 
 use self::dirty::DirtyBatches;
@@ -27,6 +28,8 @@ pub(crate) use self::dirty::UnflushedSize;
 pub(crate) use self::flush_input::LogMerge;
 pub(crate) use self::large_values::LargeWrite;
 use self::loader::Loader;
+use self::page_memory::PageLoan;
+pub(crate) use self::page_memory::QueueLender;
 pub(crate) use self::view::{DirtyPage, Runs, Source, View};
 use crate::engine::Engine;
 use crate::error::ReadError;
@@ -54,15 +57,16 @@ pub(crate) struct RowState {
 }
 
 impl RowState {
-    /// Returns an empty state over `tree`, whose unflushed rows count in `pool`.
-    fn new(engine: &Engine, pool: &MemoryPool, tree: Arc<Tree>, flushed_batch: u64) -> Arc<Self> {
+    /// Returns an empty replica over `tree`, which holds the batches through `flushed_batch`.
+    pub fn for_replica(engine: &Engine, tree: Arc<Tree>, flushed_batch: u64) -> Arc<Self> {
+        let loan = PageLoan::new(engine.row_cache.create_loan(), engine.queue_lender.clone());
         Arc::new(Self {
             cache: engine.row_cache.clone(),
             index: engine
                 .row_cache
                 .create_replica_index(flushed_batch, tree.get_shape().run_count == 0),
             base: RwLock::new(Some(Base { tree, flushed_batch })),
-            dirty: Mutex::new(DirtyBatches::new(pool, engine.row_cache.create_loan())),
+            dirty: Mutex::new(DirtyBatches::new(&engine.replicas.memory, loan)),
             loader: Loader::new(engine.read_memory.clone()),
         })
     }
@@ -75,19 +79,18 @@ impl RowState {
         replica_rows: Option<Arc<Self>>,
         logs: Vec<LogContent>,
     ) -> Arc<Self> {
-        let pool = &engine.memtable_memory;
         let state = match replica_rows {
             Some(state) => {
-                state.dirty.lock().move_to_pool(pool);
                 state.apply_tree(tree, false);
                 state
             }
             None => {
                 let flushed_batch =
                     logs.first().map_or(manifest.last_batch, |log| log.entry.get_first_batch() - 1);
-                Self::new(engine, pool, tree, flushed_batch)
+                Self::for_replica(engine, tree, flushed_batch)
             }
         };
+        state.dirty.lock().move_to_owner(&engine.memtable_memory);
         let slot_map = engine.get_cluster_record().get_slot_map();
         engine.row_cache.promote_index(slot_map, manifest.namespace as NamespaceId, &state.index);
         for log in logs {

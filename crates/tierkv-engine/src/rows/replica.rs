@@ -7,17 +7,11 @@ use tierkv_runtime::yield_if_due;
 use tierkv_tree::Tree;
 
 use super::{ROW_COST_BYTES, RowState};
-use crate::engine::Engine;
 
 /// A pass over positions checks this many between two yields.
 const POSITIONS_PER_STEP: usize = 64;
 
 impl RowState {
-    /// Returns an empty state over `tree`, which holds the batches through `flushed_batch`.
-    pub fn for_replica(engine: &Engine, tree: Arc<Tree>, flushed_batch: u64) -> Arc<Self> {
-        Self::new(engine, &engine.replicas.memory, tree, flushed_batch)
-    }
-
     /// Makes `tree` visible, which holds the published batches through `flushed_batch`.
     pub async fn apply_flushed_tree(&self, tree: Arc<Tree>, flushed_batch: u64) {
         let flushed_positions = {

@@ -61,6 +61,16 @@ struct Changes {
     capacity_end: u32,
     /// This entry's part of [`Batch::unlogged_bytes`].
     unlogged_bytes: u32,
+    /// At least the memory of the pages that the changes have copied, or `u32::MAX` if that is unknown.
+    copied_page_bytes: u32,
+}
+
+impl Changes {
+    /// Returns this entry's part of [`Batch::shared_bytes`].
+    #[inline]
+    fn get_shared_bytes(&self) -> usize {
+        self.unlogged_bytes.saturating_sub(self.copied_page_bytes) as usize
+    }
 }
 
 struct Entry {
@@ -84,12 +94,14 @@ pub(crate) struct Batch {
     expiry_times_ms: Vec<Option<u64>>,
     buffer: Vec<u8>,
     order: OnceLock<Order>,
-    /// The part of `reservation` that is in use.
+    /// With `shared_bytes` subtracted, the part of `reservation` that is in use.
     memory_bytes: usize,
     /// The part of `memory_bytes` that counts the copies of records in `buffer`.
     copied_bytes: usize,
     /// The part of `memory_bytes` that does not count, because edits stand for its rows.
     unlogged_bytes: usize,
+    /// The part of `unlogged_bytes` that is not reserved, because those pages belong to earlier versions.
+    shared_bytes: usize,
     reservation: Reservation,
 }
 
@@ -135,6 +147,7 @@ impl Batch {
             memory_bytes: 0,
             copied_bytes: 0,
             unlogged_bytes: 0,
+            shared_bytes: 0,
             reservation,
         }
     }
@@ -185,8 +198,9 @@ impl Batch {
         byte_count: usize,
     ) -> bool {
         let reservation = &mut self.reservation;
-        let spare_bytes = (self.memory_bytes / 8).min(MAX_SPARE_BYTES);
-        match (self.memory_bytes + byte_count).saturating_sub(reservation.get_byte_count()) {
+        let used_bytes = self.memory_bytes - self.shared_bytes;
+        let spare_bytes = (used_bytes / 8).min(MAX_SPARE_BYTES);
+        match (used_bytes + byte_count).saturating_sub(reservation.get_byte_count()) {
             0 => admission != Admission::Refused,
             missing_bytes => {
                 admission.try_grow(pool, reservation, missing_bytes + spare_bytes)
@@ -197,9 +211,9 @@ impl Batch {
 
     /// Reserves exactly the memory that is in use.
     pub(super) fn close(&mut self) {
-        self.reservation
-            .force_grow(self.memory_bytes.saturating_sub(self.reservation.get_byte_count()));
-        self.reservation.shrink(self.reservation.get_byte_count() - self.memory_bytes);
+        let used_bytes = self.memory_bytes - self.shared_bytes;
+        self.reservation.force_grow(used_bytes.saturating_sub(self.reservation.get_byte_count()));
+        self.reservation.shrink(self.reservation.get_byte_count() - used_bytes);
     }
 
     /// Adds `version` to this batch and to `index`. The caller has reserved [`get_memory_bytes`].
@@ -212,6 +226,7 @@ impl Batch {
         changes: &[u8],
         is_imported: bool,
     ) {
+        let copied_page_bytes = version.estimate_copied_bytes().unwrap_or(usize::MAX);
         let difference = version.difference.take().filter(|difference| difference.is_complete);
         let former_count = self.entries.len();
         let entry_index = self.write_version(index, version);
@@ -222,11 +237,22 @@ impl Batch {
             self.imported_flags.push(true);
         }
         let earlier = self.entries[entry_index].changes.take();
-        self.unlogged_bytes -=
-            earlier.as_ref().map_or(0, |earlier| earlier.unlogged_bytes as usize);
+        if let Some(earlier) = &earlier {
+            self.unlogged_bytes -= earlier.unlogged_bytes as usize;
+            self.shared_bytes -= earlier.get_shared_bytes();
+        }
         if let Some(Difference { base_batch, changes: range, .. }) = difference {
-            let none = Changes { base_batch, range: 0..0, capacity_end: 0, unlogged_bytes: 0 };
-            if let Some(earlier) = if base_batch == self.number { earlier } else { Some(none) } {
+            let none = Changes {
+                base_batch,
+                range: 0..0,
+                capacity_end: 0,
+                unlogged_bytes: 0,
+                copied_page_bytes: 0,
+            };
+            if let Some(mut earlier) = if base_batch == self.number { earlier } else { Some(none) }
+            {
+                let byte_count = copied_page_bytes.try_into().unwrap_or(u32::MAX);
+                earlier.copied_page_bytes = earlier.copied_page_bytes.saturating_add(byte_count);
                 self.add_changes(entry_index, earlier, &changes[range]);
             }
         }
@@ -256,6 +282,7 @@ impl Batch {
         let row_bytes = get_memory_bytes(row_length) - RECORD_OVERHEAD_BYTES - logged_bytes;
         changes.unlogged_bytes = (row_bytes - scale_edited_bytes(record, row_bytes)) as u32;
         self.unlogged_bytes += changes.unlogged_bytes as usize;
+        self.shared_bytes += changes.get_shared_bytes();
         self.entries[entry_index].changes = Some(changes);
     }
 
@@ -263,8 +290,10 @@ impl Batch {
     pub(super) fn select_edits(&mut self, flush_cut: u64) -> bool {
         if self.unlogged_bytes > 0 {
             for entry in &mut self.entries {
-                let removed = entry.changes.take_if(|changes| changes.base_batch <= flush_cut);
-                self.unlogged_bytes -= removed.map_or(0, |changes| changes.unlogged_bytes as usize);
+                if let Some(changes) = entry.changes.take_if(|each| each.base_batch <= flush_cut) {
+                    self.unlogged_bytes -= changes.unlogged_bytes as usize;
+                    self.shared_bytes -= changes.get_shared_bytes();
+                }
             }
         }
         self.unlogged_bytes > 0

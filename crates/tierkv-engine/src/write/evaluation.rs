@@ -107,8 +107,7 @@ impl Writer {
             }
         }
         let WriteContext { ledger, engine, .. } = &self.context;
-        let transaction =
-            &mut Transaction::new(request.slot, time, ledger, &self.inputs, &engine.queue_memory);
+        let transaction = &mut Transaction::new(request.slot, time, ledger, &self.inputs, engine);
         transaction.time.unconfirmed_progress_ms = engine.time_source.get_unconfirmed_progress_ms();
         transaction.time.expected_offset_ms = expected_offset_ms;
         match self.run_transaction(state, transaction, request, inputs, evaluate) {
@@ -207,6 +206,9 @@ impl Writer {
         let is_imported = transaction.has_only_imported_writes();
         transaction.record_tracked_writes();
         if let Some(error) = transaction.limit_error.take() {
+            if let Some((position, byte_count)) = transaction.refused_value {
+                state.refused_values.add_value(position, byte_count);
+            }
             return Err(error);
         } else if let Some(misuse) = transaction.misuse.get() {
             return Err(WriteError::Internal(misuse));
@@ -267,17 +269,18 @@ impl Writer {
                 may_apply: false,
                 journal: None,
             });
-        } else if request.admission != Admission::Continued
+        }
+        let queued_bytes = transaction.get_queued_bytes();
+        if request.admission != Admission::Continued
             && (self.is_overloaded(state, now_ms)
-                || self.context.engine.is_large_write_refused(transaction.get_memory_bytes()))
+                || self.context.engine.is_large_write_refused(queued_bytes))
         {
             record_probe("engine.write_refused_for_overload");
             return Err(WriteError::QueueFull);
         }
 
         let former_state = state.queue.get_unsent_state();
-        let batch =
-            state.queue.try_reserve(transaction.get_memory_bytes(), now_ms, request.admission);
+        let batch = state.queue.try_reserve(queued_bytes, now_ms, request.admission);
         let batch = batch.ok_or(WriteError::QueueFull)?;
         self.add_expiry_dependencies(&mut state.expiry_dependencies, transaction, batch.number);
         let lowered_ms =
@@ -293,6 +296,7 @@ impl Writer {
         let (versions, changes) = transaction.take_writes();
         for version in versions {
             state.watches.mark_changed(version.get_key().position);
+            state.refused_values.remove_value(version.get_key().position);
             let key = slot_queue.is_some().then(|| version.get_key().to_owned_key());
             batch.add_version(state.inputs.get_index(), version, changes, is_imported);
             if let Some((slot_queue, key)) = slot_queue.as_mut().zip(key) {

@@ -39,21 +39,21 @@ pub(super) fn is_repeat(input: &Input) -> bool {
 }
 
 /// Returns the inputs of a request with `keys`, or `None` if `get_input` lacks one.
-pub(super) fn collect_inputs<'a>(
+pub(super) fn collect_inputs<'a, E>(
     keys: impl Iterator<Item = Key<'a>>,
-    get_input: impl FnMut(Key<'_>) -> Result<Option<Input>, ReadError>,
-) -> Result<Option<Inputs>, ReadError> {
+    get_input: impl FnMut(Key<'_>) -> Result<Option<Input>, E>,
+) -> Result<Option<Inputs>, E> {
     let mut inputs = Inputs::new();
     Ok(append_inputs(&mut inputs, keys, get_input)?.then_some(inputs))
 }
 
 /// Like [`collect_inputs`], without moving the result. Returns whether `inputs` is complete.
 #[inline]
-pub(super) fn append_inputs<'a>(
+pub(super) fn append_inputs<'a, E>(
     inputs: &mut Inputs,
     keys: impl Iterator<Item = Key<'a>>,
-    mut get_input: impl FnMut(Key<'_>) -> Result<Option<Input>, ReadError>,
-) -> Result<bool, ReadError> {
+    mut get_input: impl FnMut(Key<'_>) -> Result<Option<Input>, E>,
+) -> Result<bool, E> {
     for key in keys {
         let Some(input) = get_input(key)? else { return Ok(false) };
         inputs.push(input);

@@ -35,7 +35,7 @@ const MAX_LOAD_DELAY: Duration = Duration::from_secs(10);
 
 enum LoadState {
     Loading { load_id: u64, _task: Task<()> },
-    Finished(Result<Record, ReadError>),
+    Finished(Result<Record, WriteError>),
 }
 
 struct LoadedKey {
@@ -44,7 +44,7 @@ struct LoadedKey {
     use_count: usize,
     /// The error of a load that a later request has started again, and how many of the oldest uses
     /// precede that request. Those do not wait a second time.
-    earlier_failure: Option<(ReadError, usize)>,
+    earlier_failure: Option<(WriteError, usize)>,
     reservation: Reservation,
 }
 
@@ -73,7 +73,7 @@ impl SlotQueue {
     }
 
     /// Returns an input of the first request.
-    fn get_input(&self, key: Key<'_>) -> Result<Option<Input>, ReadError> {
+    fn get_input(&self, key: Key<'_>) -> Result<Option<Input>, WriteError> {
         let loaded = &self.keys[&key.to_owned_key()];
         match &loaded.state {
             LoadState::Loading { .. } => match &loaded.earlier_failure {
@@ -235,7 +235,12 @@ impl Writer {
         // The key has no queued write, so every tree from now on holds its newest record, or a newer
         // one that `update_record` has already delivered.
         let tree = match state.inputs.get_input(key, request.request_id.as_ref()).transpose() {
-            Some(result) => return LoadState::Finished(result.map(|input| input.record)),
+            Some(Ok(input)) => return LoadState::Finished(Ok(input.record)),
+            Some(Err(error)) => return LoadState::Finished(Err(WriteError::Read(error))),
+            None if request.changes_records && self.is_value_refused(state, key) => {
+                record_probe("engine.large_value_refused_without_load");
+                return LoadState::Finished(Err(WriteError::TooManyLargeValues));
+            }
             None => self.context.rows.get_tree(),
         };
         state.next_load_id += 1;
@@ -259,6 +264,13 @@ impl Writer {
             writer.finish_load(&key, load_id, result);
         });
         LoadState::Loading { load_id, _task: task }
+    }
+
+    fn is_value_refused(&self, state: &WriteState, key: Key<'_>) -> bool {
+        let engine = &self.context.engine;
+        state.refused_values.find_byte_count(key.position).is_some_and(|byte_count| {
+            !engine.large_value_limit.has_room(byte_count, engine.get_large_value_limit_bytes())
+        })
     }
 
     fn finish_load(
@@ -289,7 +301,8 @@ impl Writer {
                 {
                     true => result,
                     false => Err(TreeError::Unavailable("the write queue is full".into()).into()),
-                },
+                }
+                .map_err(WriteError::Read),
             );
             self.evaluate_loaded_requests(&mut state, slot);
         }
@@ -351,7 +364,7 @@ impl Writer {
                 Ok(inputs) => {
                     self.evaluate_request(state, &mut waiting.request, inputs, waiting.admission)
                 }
-                Err(error) => Some(WriteError::Read(error).into()),
+                Err(error) => Some(error.into()),
             };
             if let Some(evaluation) = evaluation {
                 let _ = waiting.sender.send(evaluation);

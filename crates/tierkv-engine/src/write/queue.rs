@@ -178,10 +178,10 @@ impl Queue {
     pub fn take_batch(&mut self) -> Option<Arc<Batch>> {
         let mut batch = (!self.unsent.is_empty()).then(|| self.unsent.remove(0))?;
         self.unsent.shrink_to_fit();
-        batch.close();
         if batch.select_edits(self.flush_cut) {
             self.last_edit_batch = batch.number;
         }
+        batch.close();
         self.sent_lengths = batch.get_lengths();
         let batch = Arc::new(batch);
         self.sent.push_back(batch.clone());

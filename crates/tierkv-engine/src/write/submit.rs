@@ -20,6 +20,8 @@ pub struct WriteRequest {
     pub read_keys: Vec<OwnedKey>,
     /// `evaluate` overwrites the rows of `read_keys`, so a loaded version is not worth caching.
     pub replaces_records: bool,
+    /// `evaluate` writes, and deletes no key. So it fails without loading a value whose changes are refused.
+    pub changes_records: bool,
     /// The memory that `evaluate` holds.
     pub size_bytes: usize,
     pub request_id: Option<RequestId>,
@@ -43,6 +45,7 @@ impl WriteRequest {
             slot,
             read_keys: Vec::new(),
             replaces_records: false,
+            changes_records: false,
             size_bytes,
             request_id: None,
             watches: Vec::new(),

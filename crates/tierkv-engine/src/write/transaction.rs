@@ -1,6 +1,7 @@
 //! The view and the changes of one write request.
 
 mod content;
+mod large_values;
 mod savepoint;
 
 use std::ops::Range;
@@ -14,7 +15,6 @@ use tierkv_format::key::{get_table_hash, is_request};
 use tierkv_format::paged::PagedValue;
 use tierkv_format::record::{MAX_KEY_BYTES, MAX_VALUE_BYTES, RecordPatch};
 use tierkv_format::{Expiry, FeatureSet, Key, Position, Record, RecordKind, RecordRef};
-use tierkv_runtime::MemoryPool;
 use tierkv_runtime::instrument::is_bug_planted;
 
 pub(super) use self::content::Content;
@@ -23,6 +23,7 @@ use super::blocks::Blocks;
 use super::deletions::Deletions;
 use super::inputs::InputReader;
 use crate::clock::TimeBounds;
+use crate::engine::Engine;
 use crate::error::WriteError;
 use crate::expiry::TransactionTime;
 use crate::ledger::Ledger;
@@ -93,7 +94,9 @@ pub struct Transaction<'a> {
     memory_bytes: usize,
     /// Counts each write, also of a key that is already written.
     write_count: usize,
-    queue_memory: &'a MemoryPool,
+    engine: &'a Engine,
+    /// The position of a large value that may not be changed, and the memory of its pages.
+    pub(super) refused_value: Option<(Position, usize)>,
     /// The request has exceeded a limit, so it must fail as a whole.
     pub(super) limit_error: Option<WriteError>,
     pub(super) deletions: Deletions<'a>,
@@ -112,7 +115,7 @@ impl<'a> Transaction<'a> {
         time: TimeBounds,
         ledger: &'a Ledger,
         inputs: &'a InputReader,
-        queue_memory: &'a MemoryPool,
+        engine: &'a Engine,
     ) -> Self {
         Self {
             slot,
@@ -125,7 +128,8 @@ impl<'a> Transaction<'a> {
             changes: Vec::new(),
             memory_bytes: 0,
             write_count: 0,
-            queue_memory,
+            engine,
+            refused_value: None,
             limit_error: None,
             deletions: Deletions::new(ledger),
             blocks: Blocks::new(ledger, inputs),
@@ -211,12 +215,6 @@ impl<'a> Transaction<'a> {
         self.index.insert_unique(get_hash(&index), index, get_hash);
     }
 
-    /// Returns the memory that the writes need in the write queue.
-    #[inline]
-    pub(super) fn get_memory_bytes(&self) -> usize {
-        self.memory_bytes
-    }
-
     #[inline]
     pub(super) fn has_writes(&self) -> bool {
         self.memory_bytes > 0
@@ -230,7 +228,7 @@ impl<'a> Transaction<'a> {
     /// Short commands can create large rows, so the limit is checked before each write.
     #[inline]
     pub(super) fn has_memory_for_write(&mut self) -> bool {
-        let pool = self.queue_memory;
+        let pool = &self.engine.queue_memory;
         if self.memory_bytes > MAX_WRITTEN_BYTES {
             self.refuse_request(WriteError::TooLarge(WRITTEN_BYTES_ERROR));
         } else if self.memory_bytes > MAX_UNCHECKED_BYTES

@@ -34,6 +34,7 @@ use crate::clock::{NamespaceClock, QueuedExpiries};
 use crate::engine::Engine;
 use crate::error::{ReadError, TreeError, WriteError};
 use crate::expiry::{ExpiryDependencies, ExpiryIndex, QueuedKey, QueuedView};
+use crate::large_value_limit::RefusedValues;
 use crate::ledger::Ledger;
 use crate::published::PublishedState;
 use crate::rows::RowState;
@@ -67,6 +68,7 @@ pub(super) struct WriteState {
     pub inputs: InputReader,
     pub next_load_id: u64,
     pub overload: OverloadDetector,
+    pub refused_values: RefusedValues,
     pub watches: WatchRegistry,
     pub expiry_dependencies: ExpiryDependencies,
     pub queued_expiries: QueuedExpiries,
@@ -108,6 +110,7 @@ impl Writer {
             inputs: InputReader::new(context.rows.clone()),
             next_load_id: 0,
             overload: OverloadDetector::new(config.write_timeout.clone()),
+            refused_values: RefusedValues::default(),
             watches: WatchRegistry::default(),
             expiry_dependencies: ExpiryDependencies::new(
                 pool.clone(),
@@ -267,6 +270,7 @@ impl Writer {
             let batch = state.queue.append_clear(self.context.clock.get_time().now_ms);
             state.inputs.get_index().update(|index| index.queue_clear(batch));
             state.watches.mark_cleared();
+            state.refused_values = RefusedValues::default();
             self.context.ledger.record_queued_clear(batch);
             state.queued_clear_batch = Some(batch);
             // These requests arrived earlier, so they must not apply after the FLUSHALL.
@@ -462,7 +466,7 @@ impl Writer {
     /// Fails every watch, and evaluates the waiting requests against the current runs.
     pub fn resume_evaluation(self: &Arc<Self>) {
         let mut state = self.lock_in_order();
-        state.is_paused = false;
+        (state.is_paused, state.refused_values) = (false, RefusedValues::default());
         if !is_bug_planted("ingest_keeps_watches") {
             state.watches.mark_all_changed();
         }

@@ -208,6 +208,7 @@ impl Node {
             request_id: None,
             watches: Vec::new(),
             replaces_records: false,
+            changes_records: true,
             imported_fields: Vec::new(),
             evaluate: Box::new(move |transaction| evaluate(transaction, key.view()).into_bytes()),
         }

@@ -30,6 +30,7 @@ mod ingest;
 mod interleavings;
 mod key_copies;
 mod keyspace;
+mod large_value_limit;
 mod libraries;
 mod limits;
 mod long_pipelines;

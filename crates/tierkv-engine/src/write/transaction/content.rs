@@ -56,6 +56,15 @@ impl Content {
         }
     }
 
+    /// Returns all patches that still wait.
+    #[inline]
+    pub(super) fn get_joined_patch(&self) -> Option<&RecordPatch> {
+        match self {
+            Self::Previewed(preview) => Some(&preview.patch),
+            _ => self.get_last_patch(),
+        }
+    }
+
     #[inline]
     pub(super) fn get_length(&self) -> usize {
         match self.get_last_patch() {

@@ -77,6 +77,10 @@ impl Keyspace for TransactionKeyspace<'_, '_> {
         self.transaction.has_unflushed_version(self.hash_key(key))
     }
 
+    fn admit_large_change(&mut self, key: &[u8]) -> bool {
+        self.transaction.admit_large_change(self.hash_key(key))
+    }
+
     /// A position depends on the cluster's random `hash_seed`.
     fn get_member_seed(&self, key: &[u8]) -> u32 {
         (self.hash_key(key).position >> 1) as u32
