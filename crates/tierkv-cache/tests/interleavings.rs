@@ -11,13 +11,13 @@ mod block_pool;
 mod buckets;
 #[path = "../src/ram/prefetch.rs"]
 mod prefetch;
-#[path = "../src/ram/row_index.rs"]
+#[path = "../src/ram/row_index/mod.rs"]
 mod row_index;
 #[path = "../src/ram/usage.rs"]
 mod usage;
 #[path = "../src/ram/version.rs"]
 mod version;
-#[path = "../src/ram/version_table.rs"]
+#[path = "../src/ram/version_table/mod.rs"]
 mod version_table;
 
 mod sync {
