@@ -54,5 +54,4 @@ The time of a takeover without a replica was not measured.
 
 The first change of a value after a flush or a load still logs it whole, and its flush writes it whole. So a value that changes less than once in a period gains nothing.
 
-The changing values must fit the row cache, which is 16% of a small node's memory. On a node of 1 GiB, 94% of 1,000 updates/s succeeded with 24 windows of 100,000 members, at 152 KB of log each.
-With 60 windows 5% did, and an unrelated read's p99 was 289 ms (single runs of 20 s). Those windows take 240 MB even when encoded, and the cache has 160 MB. Only a record for each page would serve them from the SSD.
+The changing values must fit [their share of memory](large-value-limit.md). Only a record for each page would serve them from the SSD.
