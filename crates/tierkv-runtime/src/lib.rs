@@ -18,7 +18,8 @@ mod task;
 pub use env::{Clock, Env, Executor, Random, SeededRandom, TaskClass};
 pub use event_loop::{
     BacklogReport, ByClass, DiskReadGuard, EventLoopStatistics, EventLoops, READ_IDLE_TIME,
-    get_loop_task_time, record_loop_reads, set_loop_checkpoint, spawn_beside_caller,
+    get_loop_task_time, record_loop_reads, run_loop_checkpoint, set_loop_checkpoint,
+    spawn_beside_caller,
 };
 pub use event_loop::{get_input_arrival_time, record_socket_receive};
 pub use live_setting::LiveSetting;

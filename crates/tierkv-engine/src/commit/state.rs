@@ -17,6 +17,8 @@ use crate::write::NextBatch;
 pub(crate) struct CommitState {
     /// The last visible batch that a stream committed. The lock serializes all changes of the rows.
     last_stream_batch: Mutex<u64>,
+    /// The feed lacks the state with `last_stream_batch`. It changes only under that lock.
+    is_state_unsent: AtomicBool,
     /// Both manifest objects have the batches through this one in runs or merged logs.
     merged_batch: AtomicU64,
     /// A flush is due if this batch or an earlier one is unflushed.
@@ -30,8 +32,13 @@ pub(crate) struct CommitState {
 }
 
 impl Namespace {
+    /// Also feeds the state of the last stream batch, so that no later change overtakes it.
     pub(crate) fn lock_publication(&self) -> MutexGuard<'_, u64> {
-        self.commit_state.last_stream_batch.lock()
+        let last_stream_batch = self.commit_state.last_stream_batch.lock();
+        if self.commit_state.is_state_unsent.swap(false, SeqCst) {
+            self.feed_state();
+        }
+        last_stream_batch
     }
 
     /// Returns `None` if `batch` must wait for a flush.
@@ -44,8 +51,9 @@ impl Namespace {
         })
     }
 
-    /// Makes `batch` visible, which a stream has committed together with `clock_ms`.
-    pub(crate) fn publish_stream_batch(self: &Arc<Self>, batch: u64, clock_ms: u64) {
+    /// Makes `batch` visible, which a stream has committed together with `clock_ms`. It does only what
+    /// reads wait for, so call [`Self::start_due_flush`] afterwards, which also feeds the replica.
+    pub(crate) fn publish_stream_batch(&self, batch: u64, clock_ms: u64) {
         let mut last_stream_batch = self.lock_publication();
         *last_stream_batch = batch;
         if !is_bug_planted("stream_commits_not_counted") {
@@ -53,9 +61,7 @@ impl Namespace {
         }
         self.publish_batch(batch);
         self.record_commit(batch, clock_ms);
-        self.feed_state();
-        drop(last_stream_batch);
-        self.start_due_flush();
+        self.commit_state.is_state_unsent.store(true, SeqCst);
     }
 
     pub(crate) fn start_due_flush(self: &Arc<Self>) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tierkv_format::{NamespaceId, StreamManifest};
 use tierkv_runtime::instrument::record_probe;
-use tierkv_runtime::yield_if_due;
+use tierkv_runtime::{run_loop_checkpoint, yield_if_due};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
@@ -101,6 +101,7 @@ impl Members {
 
     /// Makes the batches of `logs` visible. They are proven, and `manifest` is published.
     pub async fn publish_logs(&mut self, manifest: &StreamManifest, logs: Vec<SharedLog>) {
+        publish_batches(&logs).await;
         let described_logs = Vec::from_iter(logs.iter().map(|log| (log.info, &log.footer)));
         self.state.record_publication(manifest, &described_logs);
         let load = StreamLoad {
@@ -111,11 +112,8 @@ impl Members {
         self.flush_schedule.record_publication(manifest, &self.engine.config, load);
         (self.last_swap_time, self.has_flushed_logs) =
             (Instant::now(), self.state.has_flushed_logs());
-        for MemberBatch { membership, batch, clock_ms } in logs.iter().flat_map(|log| &log.batches)
-        {
+        for MemberBatch { membership, batch, .. } in logs.into_iter().flat_map(|log| log.batches) {
             let namespace = &membership.namespace;
-            // Reads wait for exposed batches (Q3), and would wait five times as long if this task yielded.
-            let is_exposed = namespace.get_exposed_batch().is_some();
             let member = self.members.get_mut(&namespace.id);
             let oldest = member.and_then(|member| member.sent_batches.pop_front());
             assert_eq!(
@@ -124,18 +122,13 @@ impl Members {
                 "batches are unordered"
             );
             self.unflushed_namespaces.entry(namespace.id).or_insert_with(|| namespace.clone());
-            namespace.publish_stream_batch(batch.number, *clock_ms);
+            namespace.start_due_flush();
             self.state
                 .record_visibility(namespace.id, namespace.ledger.get_visible_ms(batch.number));
             self.idle_flush_time = Some(self.last_swap_time + IDLE_FLUSH_DELAY);
             if membership.is_end_requested() {
                 self.handle.notify_change();
             }
-            if !is_exposed {
-                yield_if_due(BATCH_WORK_BYTES).await;
-            }
-        }
-        for batch in logs.into_iter().flat_map(|log| log.batches) {
             drop(batch);
             yield_if_due(BATCH_WORK_BYTES).await;
         }
@@ -230,6 +223,18 @@ impl Members {
         for (id, member) in Vec::from_iter(self.members.extract_if(.., has_ended)) {
             sequencer.remove_member(id);
             self.end_membership(member);
+        }
+    }
+}
+
+/// Reads wait for exposed batches (Q3), and would wait five times as long if the task yielded between them.
+async fn publish_batches(logs: &[SharedLog]) {
+    for MemberBatch { membership, batch, clock_ms } in logs.iter().flat_map(|log| &log.batches) {
+        let is_exposed = membership.namespace.get_exposed_batch().is_some();
+        membership.namespace.publish_stream_batch(batch.number, *clock_ms);
+        match is_exposed {
+            true => run_loop_checkpoint(),
+            false => yield_if_due(BATCH_WORK_BYTES).await,
         }
     }
 }

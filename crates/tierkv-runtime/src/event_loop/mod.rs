@@ -23,7 +23,8 @@ pub use self::backlog::BacklogReport;
 pub use self::disk_wait::DiskReadGuard;
 use self::scheduler::Scheduler;
 pub use self::scheduler::{
-    get_loop_task_time, record_loop_reads, set_loop_checkpoint, spawn_beside_caller,
+    get_loop_task_time, record_loop_reads, run_loop_checkpoint, set_loop_checkpoint,
+    spawn_beside_caller,
 };
 pub use self::socket_wait::{get_input_arrival_time, record_socket_receive};
 pub use self::statistics::{ByClass, EventLoopStatistics};

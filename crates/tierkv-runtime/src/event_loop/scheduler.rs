@@ -52,6 +52,12 @@ pub fn set_loop_checkpoint(checkpoint: impl Fn() + 'static) {
     CHECKPOINT.set(Some(Box::new(checkpoint)));
 }
 
+/// Lets the calling loop answer peers and send replies, if that is due. A task that must not yield calls
+/// it between its steps, while it holds no lock.
+pub fn run_loop_checkpoint() {
+    CHECKPOINT.with_borrow(|checkpoint| checkpoint.iter().for_each(|run| run()));
+}
+
 /// Starts a control task if the caller is on an event loop, and otherwise a task on the caller's
 /// runtime. It is for the tasks of libraries, which have no [`crate::Env`].
 #[track_caller]
@@ -220,7 +226,7 @@ impl Scheduler {
             if end_time < now + SLICE_DURATION || remaining < SLICE_DURATION / 2 {
                 return end_time;
             }
-            CHECKPOINT.with_borrow(|checkpoint| checkpoint.iter().for_each(|run| run()));
+            run_loop_checkpoint();
             *is_saturated = *is_saturated || run_connection_tasks(end_time).await;
             now = Instant::now();
         }
