@@ -149,17 +149,17 @@ impl Follower {
 
     async fn apply_state(&mut self, mut state: FedState) -> Result<(), ResetReason> {
         let has_manifest = state.manifest.is_some();
-        let mut term = self.replica.state.borrow().term.clone();
+        let mut new_term = None;
         if let Some(mut manifest) = state.manifest.take() {
-            if term.as_deref() != manifest.term.as_ref() {
-                term = manifest.term.take().map(Arc::new);
-                self.replica.state.send_modify(|announced| announced.term = None);
+            if self.replica.state.borrow().term.as_deref() != manifest.term.as_ref() {
+                new_term = manifest.term.take().map(Arc::new);
+                self.replica.update_state(|announced| announced.term = None);
             }
             self.apply_manifest(*manifest).await?;
         }
 
         self.publish_batches(state.visible_batch).await?;
-        let latest = self.latest_tree.clone().ok_or("the owner sent no manifest")?;
+        let latest = self.latest_tree.as_ref().ok_or("the owner sent no manifest")?;
         if has_manifest {
             self.replica.logs.lock().remove_through(latest.flushed_batch);
             self.erase_copies.retain(|(batch, _)| *batch > latest.flushed_batch);
@@ -169,18 +169,22 @@ impl Follower {
                 return Err("the owner has flushed a batch that is not visible");
             }
             let pool = &self.engine.replicas.memory;
-            if pool.get_used_bytes() > pool.get_limit_bytes() / 4 * 3
-                || rows.get_tree().is_ok_and(|tree| Arc::ptr_eq(&tree, &latest.tree))
+            if latest.sequence > self.adopted_sequence
+                && (pool.get_used_bytes() > pool.get_limit_bytes() / 4 * 3
+                    || rows.get_tree().is_ok_and(|tree| Arc::ptr_eq(&tree, &latest.tree)))
             {
-                self.adopt_tree(latest).await;
+                self.adopt_latest_tree().await;
             }
             self.compare_samples(&rows, &state)?;
         }
-        self.replica.state.send_modify(|announced| {
+        self.replica.update_state(|announced| {
             announced.clock_ms = announced.clock_ms.max(state.clock_ms);
-            (announced.closed_ms, announced.term) = (state.closed_ms, term);
+            announced.closed_ms = state.closed_ms;
+            announced.term = new_term.or(announced.term.take());
         });
-        self.announce_state();
+        if has_manifest {
+            self.announce_state();
+        }
         Ok(())
     }
 
@@ -242,7 +246,7 @@ impl Follower {
         for number in self.visible_batch + 1..=last_batch {
             let batch = self.replica.logs.lock().get_batch(number).ok_or("a batch is missing")?;
             let clock_ms = batch.entry.clock_ms;
-            self.replica.state.send_modify(|state| state.clock_ms = state.clock_ms.max(clock_ms));
+            self.replica.update_state(|state| state.clock_ms = state.clock_ms.max(clock_ms));
             let mut log = batch.decode_content().ok_or("a batch is damaged")?;
             for record in log.records.iter().filter(|record| is_request(record.get_position())) {
                 if let Some((_, Some(_))) = parse_erase_key(record.get_key()) {
@@ -257,7 +261,7 @@ impl Follower {
             rows.replay_log(log, Some(number) <= self.cleared_through_batch).await;
             self.visible_batch = number;
             // A takeover must find each batch either applied or with its segment.
-            self.replica.state.send_modify(|state| state.visible_batch = number);
+            self.replica.update_state(|state| state.visible_batch = number);
             self.replica.logs.lock().release_segment(number);
         }
         Ok(())

@@ -70,6 +70,14 @@ impl Replica {
         self.state.borrow().rows.clone()
     }
 
+    /// Changes the batch, the times or the term. No task waits for those, so it wakes none.
+    pub(super) fn update_state(&self, update: impl FnOnce(&mut ReplicaState)) {
+        self.state.send_if_modified(|state| {
+            update(state);
+            false
+        });
+    }
+
     /// Returns the tree that lookups use.
     pub fn get_tree(&self) -> Option<Arc<Tree>> {
         self.get_rows()?.get_tree().ok()
