@@ -15,6 +15,8 @@ use crate::namespace::Namespace;
 use crate::snapshot::get_live_record;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+/// A node with more namespaces samples each less often, so that the cost does not grow with their number.
+const NAMESPACES_PER_INTERVAL: usize = 16;
 /// Each sampling also repeats this many earlier positions, whose rows may have been flushed or replaced.
 const REPEATED_POSITION_COUNT: usize = 2;
 const MAX_POSITION_COUNT: usize = 32;
@@ -45,7 +47,9 @@ impl Sampler {
         if self.next_time > Some(now) {
             return Vec::new();
         }
-        self.next_time = Some(now + SAMPLE_INTERVAL);
+        let interval_count =
+            namespace.engine.namespaces.lock().len().div_ceil(NAMESPACES_PER_INTERVAL);
+        self.next_time = Some(now + SAMPLE_INTERVAL * interval_count as u32);
         let mut positions = Vec::new();
         for _ in 0..REPEATED_POSITION_COUNT.min(self.positions.len()) {
             let index = self.draw_number() % self.positions.len();

@@ -11,17 +11,19 @@ use tierkv_format::key::get_table_hash;
 use tierkv_format::{Key, RecordRef, SegmentId};
 use tierkv_runtime::TaskClass;
 use tokio::sync::Notify;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::message::{HeatReport, NewlyReadRow, ReadReport, SampledKey};
 use crate::namespace::Namespace;
 use crate::replica::FeedBody;
 
 const REPORT_DELAY: Duration = Duration::from_millis(50);
+/// Samples wait this much longer, unless a row follows them. Each report wakes four tasks.
+const SAMPLE_DELAY: Duration = Duration::from_millis(950);
 /// One read in 128 is sampled.
 const SAMPLING_BITS: u32 = 7;
 /// The limits of one report. The next sweep of the standby downloads the omitted rows.
-const MAX_SAMPLE_COUNT: usize = 4;
+const MAX_SAMPLE_COUNT: usize = 16;
 const MAX_REPORT_BYTES: usize = 256 << 10;
 
 #[derive(Default)]
@@ -30,18 +32,34 @@ struct PendingReport {
     byte_count: usize,
 }
 
+impl PendingReport {
+    fn is_due(&self) -> bool {
+        !self.report.rows.is_empty() || self.report.samples.len() == MAX_SAMPLE_COUNT
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct ReadBuffer {
     pending: Mutex<PendingReport>,
-    read_added: Notify,
+    /// The report has got its first entry or its first row, or has all its samples.
+    changed: Notify,
 }
 
 impl ReadBuffer {
     fn add_read(&self, byte_count: usize, add: impl FnOnce(&mut ReadReport) -> bool) {
         let mut pending = self.pending.lock();
+        let (was_empty, was_due) = (pending.report == ReadReport::default(), pending.is_due());
         if pending.byte_count + byte_count <= MAX_REPORT_BYTES && add(&mut pending.report) {
             pending.byte_count += byte_count;
-            self.read_added.notify_one();
+            if was_empty || pending.is_due() != was_due {
+                self.changed.notify_one();
+            }
+        }
+    }
+
+    async fn wait_until(&self, condition: impl Fn(&PendingReport) -> bool) {
+        while !condition(&self.pending.lock()) {
+            self.changed.notified().await;
         }
     }
 
@@ -103,7 +121,8 @@ impl Namespace {
     async fn report_reads(self: Arc<Self>) {
         let (reads, disk_cache) = (&self.feed.reporter.reads, &self.engine.tree_context.disk_cache);
         loop {
-            reads.read_added.notified().await;
+            reads.wait_until(|pending| pending.report != ReadReport::default()).await;
+            let _ = timeout(SAMPLE_DELAY, reads.wait_until(PendingReport::is_due)).await;
             sleep(REPORT_DELAY).await;
             let mut report = std::mem::take(&mut *reads.pending.lock()).report;
             report.rows.retain(|row| !disk_cache.is_removed(self.id, row.segment));
