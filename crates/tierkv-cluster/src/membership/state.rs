@@ -94,7 +94,7 @@ impl Membership {
         self.view.lock()
     }
 
-    /// Returns after the view, the isolation or the routability of members changes. Only one task may call it.
+    /// Returns after the view, the isolation, the features or the routability of members change. Only one task may call it.
     pub async fn wait_for_change(&self) {
         self.view_changed.notified().await;
     }

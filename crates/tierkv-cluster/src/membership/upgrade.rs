@@ -244,7 +244,13 @@ pub(crate) async fn watch_cluster_record(
     stop_process: StopHandler,
     get_live_count: impl Fn() -> usize,
 ) {
+    let mut known_features = membership.node.engine.get_cluster_record().features;
     loop {
+        // The layout depends on the features.
+        let features = membership.node.engine.get_features();
+        if std::mem::replace(&mut known_features, features) != features {
+            membership.view_changed.notify_one();
+        }
         let interval = CLUSTER_POLL_INTERVAL * get_live_count() as u32;
         let interval = membership.node.env.apply_jitter(interval.max(MIN_POLL_INTERVAL));
         sleep(MISSING_KEY_POLL_INTERVAL).await;

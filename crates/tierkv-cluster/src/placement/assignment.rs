@@ -3,18 +3,23 @@
 //! Each namespace has a *primary*, which depends on the order of joins alone. It is the target while it
 //! is eligible. Other namespaces go to their *standby*, or else to the eligible node with the highest
 //! rendezvous score that has capacity, preferably outside the primary's zone.
+//! A standby is none of its owner's witnesses, if the cluster is large enough.
 //! Loads differ by at most one, except that a standby may exceed its share a little. See `journal/placement.md`.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
+use super::witness_selection::choose_witnesses;
+use crate::config::MAX_WITNESS_COUNT;
 use crate::hash::{NodeKey, mix_hashes};
 use crate::membership::{Member, NodeState};
 
 /// A standby may exceed its even share by this fraction. Without that, each failure would change the
 /// successors of many other nodes, which would replace their warm copies.
 const STANDBY_EXCESS_DIVISOR: usize = 8;
+/// With fewer nodes outside an owner's zone, those that are not its witnesses cannot take its namespaces.
+const MIN_NODE_COUNT_TO_AVOID_WITNESSES: usize = 6;
 
 fn compute_score(node: NodeKey, namespace: usize) -> u64 {
     mix_hashes(node, namespace as u64)
@@ -116,10 +121,14 @@ pub(crate) struct PlacementNodes {
     /// The argument of [`Self::compute_targets`].
     primaries: Vec<usize>,
     standbys: Arc<OnceLock<Vec<Option<usize>>>>,
+    /// Empty unless standbys avoid witnesses.
+    members: Vec<Arc<Member>>,
+    avoided_witnesses: Arc<OnceLock<Vec<Vec<NodeKey>>>>,
 }
 
 impl PlacementNodes {
-    pub fn new(members: &[Arc<Member>]) -> Self {
+    /// `avoids_witnesses` must be false while nodes of 0.2.0 may run, which would compute other targets.
+    pub fn new(members: &[Arc<Member>], avoids_witnesses: bool) -> Self {
         let mut members: Vec<_> = members.iter().filter(|member| !member.is_entry_only).collect();
         members.sort_by_key(|member| (member.joined_ms, member.key));
         let hash_zone = |member: &&Arc<Member>| xxhash_rust::xxh3::xxh3_64(member.zone.as_bytes());
@@ -134,15 +143,18 @@ impl PlacementNodes {
             eligible_nodes: (0..members.len())
                 .filter(|&node| members[node].is_eligible())
                 .collect(),
+            members: members.into_iter().filter(|_| avoids_witnesses).cloned().collect(),
+            avoided_witnesses: Arc::default(),
         }
     }
 
     /// Keeps the standbys of `previous` if they are still valid. They take milliseconds to compute for
     /// 1,000 nodes, and do not depend on failures.
     pub fn reuse_standbys(&mut self, previous: &Self) {
-        if (&self.keys, &self.zones, &self.existing_nodes)
-            == (&previous.keys, &previous.zones, &previous.existing_nodes)
+        if (&self.keys, &self.zones, &self.existing_nodes, self.members.len())
+            == (&previous.keys, &previous.zones, &previous.existing_nodes, previous.members.len())
         {
+            self.avoided_witnesses = previous.avoided_witnesses.clone();
             (self.primaries, self.standbys) =
                 (previous.primaries.clone(), previous.standbys.clone());
         }
@@ -184,6 +196,31 @@ impl PlacementNodes {
         self.standbys.get_or_init(|| self.compute_standbys())[namespace]
     }
 
+    /// Returns whether `node` should keep no replica for `owner`.
+    fn is_avoided_witness(&self, owner: usize, node: usize) -> bool {
+        let witnesses = self.avoided_witnesses.get_or_init(|| self.compute_avoided_witnesses());
+        witnesses.get(owner).is_some_and(|keys| keys.contains(&self.keys[node]))
+    }
+
+    /// Returns the witnesses that each node has while none is down, if one of them is in its zone. As a
+    /// replica, each of the others would need that one's marks (Q5), and so be lost with the owner's zone.
+    fn compute_avoided_witnesses(&self) -> Vec<Vec<NodeKey>> {
+        let existing_members =
+            self.existing_nodes.iter().filter_map(|&node| self.members.get(node));
+        let mut ring = Vec::from_iter(existing_members.cloned());
+        ring.sort_by_key(|member| member.key);
+        let list_keys = |owner: &Arc<Member>| {
+            let witnesses = choose_witnesses(owner, &ring, MAX_WITNESS_COUNT);
+            let zones = BTreeSet::from_iter(witnesses.iter().map(|witness| &witness.zone));
+            let mut other_members = ring.iter().filter(|member| member.zone != owner.zone);
+            let is_avoided = zones.len() == MAX_WITNESS_COUNT
+                && zones.contains(&owner.zone)
+                && other_members.nth(MIN_NODE_COUNT_TO_AVOID_WITNESSES - 1).is_some();
+            witnesses.iter().filter(|_| is_avoided).map(|witness| witness.key).collect()
+        };
+        self.members.iter().map(list_keys).collect()
+    }
+
     /// Returns each namespace's standby: a node in another zone that can take it both when its primary
     /// fails alone and when the primary's whole zone does, so that one warm copy serves both cases.
     fn compute_standbys(&self) -> Vec<Option<usize>> {
@@ -201,7 +238,7 @@ impl PlacementNodes {
                 .collect();
             let mut loads = vec![0usize; self.keys.len()];
             self.primaries.iter().for_each(|&primary| loads[primary] += 1);
-            for (_, namespaces) in
+            for (&primary, namespaces) in
                 namespaces_by_primary.iter().filter(|(primary, _)| self.zones[**primary] == *zone)
             {
                 let mut counts_from_primary = vec![0usize; self.keys.len()];
@@ -209,8 +246,9 @@ impl PlacementNodes {
                     let rank_node = |&node: &usize| {
                         let excess_load = (loads[node] + 1)
                             .saturating_sub(self.primaries.len() / survivors.len());
+                        let is_witness = self.is_avoided_witness(primary, node);
                         (
-                            Reverse((counts_from_primary[node], excess_load)),
+                            Reverse((is_witness, counts_from_primary[node], excess_load)),
                             compute_score(self.keys[node], namespace),
                         )
                     };
@@ -247,9 +285,13 @@ impl PlacementNodes {
             standby.is_none()
         });
         for namespace in displaced {
-            let old_zone = self.zones[assignment[namespace]];
+            let old_node = assignment[namespace];
             let rank_node = |&node: &usize| {
-                (self.zones[node] != old_zone, compute_score(self.keys[node], namespace))
+                (
+                    self.zones[node] != self.zones[old_node],
+                    !self.is_avoided_witness(old_node, node),
+                    compute_score(self.keys[node], namespace),
+                )
             };
             let candidates =
                 eligible_nodes.iter().copied().filter(|&node| loads.has_capacity(node));

@@ -2,12 +2,16 @@ use super::*;
 
 type PlacementFunction = dyn Fn(usize, &[usize], usize) -> Vec<usize>;
 
-fn create_nodes(node_count: usize, failed_nodes: &[usize]) -> PlacementNodes {
+fn create_members(node_count: usize, failed_nodes: &[usize]) -> Vec<Arc<Member>> {
     let create_member = |index| Member {
         is_failed: failed_nodes.contains(&index),
         ..Member::for_test(index, ["a", "b", "c"][index % 3])
     };
-    PlacementNodes::new(&(0..node_count).map(create_member).map(Arc::new).collect::<Vec<_>>())
+    (0..node_count).map(create_member).map(Arc::new).collect()
+}
+
+fn create_nodes(node_count: usize, failed_nodes: &[usize]) -> PlacementNodes {
+    PlacementNodes::new(&create_members(node_count, failed_nodes), true)
 }
 
 fn compute_placement(
@@ -91,6 +95,32 @@ fn zone_loss_moves_nearly_all_namespaces_to_their_standbys() {
                 .count()
         };
         assert!(failed_nodes.iter().map(count_cold_moves).sum::<usize>() <= 1);
+    }
+}
+
+/// Prints the table in `journal/zone-loss.md` when run with `--nocapture`.
+#[test]
+fn standbys_are_no_witnesses_of_their_owners_from_nine_nodes_on() {
+    for node_count in (9..=48).chain([120]) {
+        let members = create_members(node_count, &[]);
+        let mut ring = members.clone();
+        ring.sort_by_key(|member| member.key);
+        let [former, current] = [false, true].map(|avoids_witnesses| {
+            let mut nodes = PlacementNodes::new(&members, avoids_witnesses);
+            let targets = nodes.compute_targets(&compute_placement(node_count, &[], 480)).unwrap();
+            let (mut witness_count, mut max_load) = (0, 0);
+            for (node, member) in members.iter().enumerate() {
+                let namespaces = nodes.list_standby_namespaces(&targets, node);
+                let is_witness = |namespace: &&usize| {
+                    choose_witnesses(&members[targets[**namespace]], &ring, 3).contains(&member)
+                };
+                witness_count += namespaces.iter().filter(is_witness).count();
+                max_load = max_load.max(namespaces.len());
+            }
+            (witness_count, max_load)
+        });
+        println!("{node_count} nodes, (witness standbys, highest load): {former:?}, {current:?}");
+        assert!(former.0 > 0 && current.0 == 0, "{node_count} nodes: {former:?}, {current:?}");
     }
 }
 

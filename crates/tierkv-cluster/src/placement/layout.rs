@@ -28,7 +28,7 @@ pub(crate) struct Layout {
 impl Layout {
     pub fn new() -> Self {
         Self {
-            nodes: PlacementNodes::new(&[]),
+            nodes: PlacementNodes::new(&[], false),
             targets: Vec::new(),
             witnesses: Vec::new(),
             monitored: Vec::new(),

@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tierkv_format::Feature;
+use tierkv_runtime::instrument::is_bug_planted;
 use tokio::time::Instant;
 
 use super::assignment::{PlacementNodes, PrimaryAssignment};
@@ -14,10 +16,17 @@ use crate::membership::{Member, Membership, NodeState};
 /// The cost of a layout grows with the cluster, so a large one computes fewer while it starts.
 const JOIN_DELAY_PER_NODE: Duration = Duration::from_millis(1);
 
+/// Everything on which a layout depends.
+#[derive(Clone, Copy, PartialEq)]
+struct LayoutInputs {
+    member_change_count: u64,
+    is_isolated: bool,
+    has_replica_reads: bool,
+}
+
 pub(crate) struct Planner {
     node: Arc<LocalNode>,
-    /// The latest layout, and the member change count and isolation from which it was computed.
-    latest: Option<((u64, bool), Arc<Layout>)>,
+    latest: Option<(LayoutInputs, Arc<Layout>)>,
     primaries: PrimaryAssignment,
 }
 
@@ -27,21 +36,26 @@ impl Planner {
     }
 
     pub fn update_layout(&mut self, membership: &Membership) -> Arc<Layout> {
-        let inputs = (membership.lock_view().get_member_change_count(), membership.is_isolated());
+        let inputs = LayoutInputs {
+            member_change_count: membership.lock_view().get_member_change_count(),
+            is_isolated: membership.is_isolated(),
+            has_replica_reads: self.node.engine.get_features().contains(Feature::ReplicaReads),
+        };
         match &self.latest {
             Some((latest_inputs, layout)) if *latest_inputs == inputs => layout.clone(),
             _ => {
-                let layout = Arc::new(self.compute_layout(membership, inputs.1));
+                let layout = Arc::new(self.compute_layout(membership, inputs));
                 self.latest = Some((inputs, layout.clone()));
                 layout
             }
         }
     }
 
-    fn compute_layout(&mut self, membership: &Membership, is_isolated: bool) -> Layout {
+    fn compute_layout(&mut self, membership: &Membership, inputs: LayoutInputs) -> Layout {
         let node = &self.node;
         let members: Vec<_> = membership.lock_view().list_members().cloned().collect();
-        let mut nodes = PlacementNodes::new(&members);
+        let avoids_witnesses = inputs.has_replica_reads && !is_bug_planted("standby_is_witness");
+        let mut nodes = PlacementNodes::new(&members, avoids_witnesses);
         let mut join_delay = Duration::ZERO;
         if let Some((_, layout)) = &self.latest {
             nodes.reuse_standbys(&layout.nodes);
@@ -62,7 +76,7 @@ impl Planner {
         };
         let degraded_peers: Vec<_> = live_peers.clone().filter(is_degraded).cloned().collect();
         let witness_candidates = match ring.iter().any(|member| member.key != node.key) {
-            _ if is_isolated => &[][..],
+            _ if inputs.is_isolated => &[][..],
             true => &ring,
             false => &degraded_peers,
         };

@@ -19,6 +19,7 @@ use crate::stage::{SECOND, Stage, check_rule, create_parameters, expect_success}
 
 const SEED_COUNT: u64 = 40;
 const MAX_SEED_COUNT: u64 = 400;
+const ZONE_COUNT: usize = 3;
 const ROW_COUNT: usize = 60;
 /// The fetches before this one fill the replicas' caches.
 const FAULT_INDEX: usize = 50;
@@ -62,6 +63,8 @@ enum OwnerFault {
     Kill,
     Freeze,
     CutOff,
+    /// Each node of its zone is killed or frozen.
+    ZoneLoss,
 }
 
 /// Returns a fetch with each kind of read, and its replies.
@@ -119,6 +122,14 @@ async fn fetch_through_fault(world: Arc<World>, fault: OwnerFault, has_outage: b
                 OwnerFault::Kill => world.kill_node(stage.owner),
                 OwnerFault::Freeze => world.get_process(stage.owner).pause(),
                 OwnerFault::CutOff => stage.isolate_owner(),
+                OwnerFault::ZoneLoss => {
+                    for index in (owner % ZONE_COUNT..world.machines.len()).step_by(ZONE_COUNT) {
+                        match stage.client.random.draw_flag(0.5) {
+                            true => world.kill_node(index),
+                            false => world.get_process(index).pause(),
+                        }
+                    }
+                }
             }
         }
         let start_time = Instant::now();
@@ -135,23 +146,43 @@ async fn fetch_through_fault(world: Arc<World>, fault: OwnerFault, has_outage: b
     world.list_processes().iter().for_each(|process| process.resume());
 }
 
+fn create_fetch_parameters(node_count: usize, network_latency_ms: u64) -> Parameters {
+    let mut parameters = Parameters {
+        zone_count: ZONE_COUNT,
+        namespace_count: 12,
+        store_latency: Latency::Fixed(Duration::from_millis(30)),
+        network_latency: Duration::from_millis(network_latency_ms),
+        ..create_parameters(node_count).with_replicas()
+    };
+    parameters.node.disk_cache_bytes = 64 << 20;
+    parameters
+}
+
 #[test]
 fn fetches_succeed_at_once_while_an_owner_is_dead_frozen_or_cut_off() {
     for seed in 0..24 {
         let fault = [OwnerFault::Kill, OwnerFault::Freeze, OwnerFault::CutOff][seed as usize % 3];
         let (has_outage, node_count) = (seed / 3 % 2 == 1, [3, 6][seed as usize / 6 % 2]);
-        let mut parameters = Parameters {
-            zone_count: 3,
-            namespace_count: 12,
-            store_latency: Latency::Fixed(Duration::from_millis(30)),
-            network_latency: Duration::from_millis(seed / 12),
-            ..create_parameters(node_count).with_replicas()
-        };
-        parameters.node.disk_cache_bytes = 64 << 20;
+        let parameters = create_fetch_parameters(node_count, seed / 12);
         let scenario = move |world| fetch_through_fault(world, fault, has_outage);
         let report = run_scenario(seed, parameters, None, scenario);
         expect_success((seed, fault, has_outage, node_count), &report);
     }
+}
+
+#[test]
+fn fetches_succeed_at_once_after_the_loss_of_a_zone() {
+    let run = |seed: u64, (node_count, namespace_count, has_outage), bug| {
+        let parameters =
+            Parameters { namespace_count, ..create_fetch_parameters(node_count, seed % 2) };
+        let scenario = move |world| fetch_through_fault(world, OwnerFault::ZoneLoss, has_outage);
+        run_scenario(seed, parameters, bug, scenario)
+    };
+    let cases = [(3, 12, false), (9, 72, false), (12, 96, true), (12, 96, false), (40, 120, false)];
+    for (seed, case) in (0..).zip(cases) {
+        expect_success((seed, case), &run(seed, case, None));
+    }
+    assert!(run(3, cases[3], Some("standby_is_witness")).failure.is_some());
 }
 
 /// The second read arrives during the hedge of the first, and has then made no attempt of its own.
