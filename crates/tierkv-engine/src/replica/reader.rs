@@ -15,7 +15,10 @@ use crate::error::ReadError;
 use crate::snapshot::{LoadedRead, Snapshot, get_live_record};
 
 /// Why only the owner can answer a read. None of these says anything about the key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, thiserror::Error,
+)]
+#[serde(rename_all = "snake_case")]
 pub enum ReplicaRefusal {
     #[error("this node is not the replica of an open term")]
     NoTerm,

@@ -217,18 +217,28 @@ impl ReplicaBatch<'_> {
     }
 
     async fn read_as_replica(&self, read: &ParsedRead<'_>) -> Outcome<Vec<u8>> {
-        let Some(Ok(reader)) = self.readers.get(&read.namespace) else {
-            return Outcome::Refused(NO_REPLICA);
-        };
         let render = |snapshot: &Snapshot| read.render_reply(self.worker, snapshot);
         let is_same_reply = |left: &Snapshot, right: &Snapshot| render(left) == render(right);
-        match reader.read_keys(&read.keys, self.scope, is_same_reply).await {
-            Ok(snapshot) => Outcome::Completed(render(&snapshot)),
-            Err(ReplicaRefusal::NotCached) => Outcome::Refused(Refusal::Retry),
-            Err(ReplicaRefusal::Unreadable) => {
+        let result = match self.readers.get(&read.namespace).unwrap_or(&Err(ReplicaRefusal::NoTerm))
+        {
+            Ok(reader) => reader.read_keys(&read.keys, self.scope, is_same_reply).await,
+            Err(cause) => Err(*cause),
+        };
+        result.map_or_else(
+            |cause| self.refuse_read(cause),
+            |snapshot| Outcome::Completed(render(&snapshot)),
+        )
+    }
+
+    fn refuse_read(&self, cause: ReplicaRefusal) -> Outcome<Vec<u8>> {
+        let counters = &mut self.worker.metrics.lock().counters;
+        *counters.replica_refusals_total_by_cause.entry(cause).or_default() += 1;
+        match cause {
+            ReplicaRefusal::NotCached => Outcome::Refused(Refusal::Retry),
+            ReplicaRefusal::Unreadable => {
                 Outcome::Failed(Failure::unavailable("the replica cannot load the row"))
             }
-            Err(_) => Outcome::Refused(NO_REPLICA),
+            _ => Outcome::Refused(NO_REPLICA),
         }
     }
 
@@ -241,7 +251,7 @@ impl ReplicaBatch<'_> {
         record_probe("server.hedge_reaches_successor");
         let read = guard.get_namespace().read_in_sequence(&parsed.keys, sequence);
         if matches!(read, Read::Pending(_)) && self.scope == ReadScope::Caches {
-            return std::future::ready(Outcome::Refused(Refusal::Retry)).boxed();
+            return std::future::ready(self.refuse_read(ReplicaRefusal::NotCached)).boxed();
         }
         let (confirmation, guard) = (guard.join_confirmation(self.ticket), guard.clone());
         let start_time = Instant::now();

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use parking_lot::MutexGuard;
 use tierkv_commands::{COMMANDS, Command, CommandKind};
+use tierkv_engine::ReplicaRefusal;
 use tierkv_runtime::define_statistics;
 use tokio::time::Instant;
 
@@ -144,6 +145,9 @@ define_statistics! {
         hedged_reads_won_total: u64 => Counter,
         /// Hedged reads that the replica refused, or that were lost with its link.
         hedged_reads_refused_total: u64 => Counter,
+        /// Hedged reads that this node refused as a replica.
+        replica_refusals_total_by_cause: BTreeMap<ReplicaRefusal, u64>
+            => Counter.with_name("replica_refusals_total").with_label("cause"),
         /// Late reads that got no hedge, because hedges had used up their 5% of all reads.
         hedges_over_budget_total: u64 => Counter,
         /// How often flow control made a connection wait before a write.
@@ -202,6 +206,9 @@ impl WorkerMetrics {
         total.hedged_reads_won_total += counters.hedged_reads_won_total;
         total.hedged_reads_refused_total += counters.hedged_reads_refused_total;
         total.hedges_over_budget_total += counters.hedges_over_budget_total;
+        for (cause, count) in &counters.replica_refusals_total_by_cause {
+            *total.replica_refusals_total_by_cause.entry(*cause).or_default() += count;
+        }
         for cause in WriteDelay::ALL {
             *total.write_delays_total_by_cause.entry(cause).or_default() +=
                 counters.write_delays_total_by_cause.get(&cause).unwrap_or(&0);
