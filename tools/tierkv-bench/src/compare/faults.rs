@@ -11,6 +11,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
 use serde_json::json;
 
+use super::network_cut::NetworkCut;
 use super::options::{CacheMode, MachineOptions};
 use super::print_report;
 use super::system::{Program, System};
@@ -18,9 +19,12 @@ use super::trial::{Experiment, Trial};
 use crate::mixed::{OfferedLoad, TableSpec, Workload};
 use crate::options::SizeRange;
 use crate::resources::set_store_faults;
+use crate::statistics::Counts;
 
 /// A fault starts this long after its phase.
 const FAULT_DELAY: Duration = Duration::from_secs(1);
+/// The report gives the share of late fetches in this time after the fault.
+const FAILOVER_DURATION: Duration = Duration::from_secs(2);
 const STALL_DURATION: Duration = Duration::from_millis(50);
 const STALL_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -31,9 +35,12 @@ enum Fault {
     Kill,
     /// One node gets SIGSTOP, so its connections stay open and silent
     Freeze,
-    /// The same, and the store fails from then on
+    /// The firewall drops one node's packets, except those of the store. It needs root and `nft`
+    CutOff,
+    /// As `kill`, and the store fails from then on
     KillInOutage,
     FreezeInOutage,
+    CutOffInOutage,
     /// Each node stops for 50 ms every 10 s
     Stalls,
     /// All nodes of the last zone get SIGSTOP
@@ -165,12 +172,15 @@ impl FaultArgs {
             return Ok(());
         }
         sleep(FAULT_DELAY);
-        if matches!(fault, Fault::KillInOutage | Fault::FreezeInOutage) {
+        let failed_ids = &server_ids[server_ids.len() - failed_count..];
+        let is_cut = matches!(fault, Fault::CutOff | Fault::CutOffInOutage);
+        let _cut = is_cut.then(|| NetworkCut::start(failed_ids[0], store_url)).transpose()?;
+        if matches!(fault, Fault::KillInOutage | Fault::FreezeInOutage | Fault::CutOffInOutage) {
             set_store_faults(store_url, &json!([{"fault": "unavailable"}]))?;
         }
         let is_kill = matches!(fault, Fault::Kill | Fault::KillInOutage);
         let signal = if is_kill { Signal::KILL } else { Signal::STOP };
-        server_ids.iter().rev().take(failed_count).try_for_each(|id| kill_process(*id, signal))?;
+        failed_ids.iter().filter(|_| !is_cut).try_for_each(|id| kill_process(*id, signal))?;
         sleep(end_time.saturating_duration_since(Instant::now()));
         set_store_faults(store_url, &json!([]))
     }
@@ -202,12 +212,22 @@ pub fn run_fault_scenario(args: &FaultArgs) -> anyhow::Result<()> {
     print_report(&FaultReport { runs }, args.json).and(result)
 }
 
+/// Returns the share of the fetches in [`FAILOVER_DURATION`] that failed or took over 50 ms.
+fn compute_failover_late_share(trial: &Trial) -> f64 {
+    let times = FAULT_DELAY.as_secs_f64()..(FAULT_DELAY + FAILOVER_DURATION).as_secs_f64();
+    let mut counts = Counts::default();
+    for interval in trial.run.intervals.iter().filter(|each| times.contains(&each.start_s)) {
+        counts.merge(&interval.counts);
+    }
+    1.0 - counts.fetches_within_50ms as f64 / counts.fetches as f64
+}
+
 impl fmt::Display for FaultReport {
     fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             output,
             "system   fault          p99 ms: before  during  worst second  slowest  \
-             fetches  >50 ms  failed  hedged before  won  refused"
+             fetches  >50 ms  in first 2 s  failed  hedged before  won  refused"
         )?;
         for FaultRun { system, fault, without_fault, with_fault } in &self.runs {
             let (before, during) = (&without_fault.run.total, &with_fault.run.total);
@@ -217,7 +237,7 @@ impl fmt::Display for FaultReport {
             let counts = &during.counts;
             write!(
                 output,
-                "\n{system:8} {:14} {:14.2} {:7.2} {:13.2} {:8.1} {:8} {:7} {:7} {:12.2}% {:4} {:8}",
+                "\n{system:8} {:14} {:14.2} {:7.2} {:13.2} {:8.1} {:8} {:7} {:12.2}% {:7} {:12.2}% {:4} {:8}",
                 format!("{fault:?}"),
                 before.fetch_latency.p99_ms,
                 during.fetch_latency.p99_ms,
@@ -225,6 +245,7 @@ impl fmt::Display for FaultReport {
                 counts.slowest_fetch_ms,
                 counts.fetches,
                 counts.fetches - counts.fetches_within_50ms,
+                100.0 * compute_failover_late_share(with_fault),
                 counts.failed_fetches,
                 100.0 * get_counter(without_fault, "hedged_reads_total")
                     / before.counts.reads as f64,

@@ -4,6 +4,7 @@ mod backfill;
 mod deployment;
 mod faults;
 mod idle_polling;
+mod network_cut;
 mod options;
 mod page_cache;
 mod roofline;
