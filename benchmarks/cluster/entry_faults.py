@@ -34,6 +34,7 @@ async def measure_fetch(client: AsyncClient, intended_time: float) -> float | No
     replies = await client.fetch(commands, timeout=2)
     for index, reply in zip(indexes, replies, strict=True):
         if isinstance(reply, Exception):
+            print(f"a fetch failed: {reply!r}", file=sys.stderr)
             return None
         if int(reply) != index:
             raise ValueError(f"row {index} has the value {reply!r}")

@@ -78,6 +78,13 @@ async def test_a_hedge_skips_connections_to_the_stalled_node_and_mixes_no_replie
     assert balancer.fetch_counts == {"a": 1, "b": 5}
 
 
+async def test_a_fetch_is_hedged_once_the_stall_of_the_other_node_has_ended() -> None:
+    async with run_balancer("ab") as balancer:
+        balancer.delays = {"a": 60, "b": 0.4}
+        async with tierkv.AsyncClient(balancer.url, hedge_delay=0.1) as client:
+            assert await fetch_with_each([client, client], timeout=5) == [[b"b"] * 3] * 2
+
+
 async def test_a_fetch_is_repeated_without_a_delay_after_a_crash() -> None:
     async with run_balancer("ab") as balancer:
         balancer.crashing_node_ids.add("a")

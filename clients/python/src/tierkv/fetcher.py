@@ -116,14 +116,17 @@ class Fetcher:
             if is_silent:
                 for attempt in running:
                     self._pool.mark_stalled(attempt.route)
+            # Hedges that found every node stalled must not prevent one after those stalls.
+            attempt_count = sum(a.route.is_sent for a in attempts) if is_silent else len(attempts)
             if (
                 (is_silent or any(attempt.can_repeat() for attempt in finished))
-                and len(attempts) < _MAX_ATTEMPTS
+                and attempt_count < _MAX_ATTEMPTS
                 and not self._is_closed
                 and loop.time() < deadline
                 and ((len(attempts) == 1 and not running) or self._take_hedge_token())
             ):
-                route = Route(is_hedge=bool(running))
+                node_ids = [a.route.connection.node_id for a in running if a.route.connection]
+                route = Route(is_hedge=bool(running), excluded_node_ids=node_ids)
                 attempts.append(self._start_attempt(request, reply_count, deadline, route))
                 running.append(attempts[-1])
         sent = (attempt for attempt in attempts if not isinstance(attempt.error, NoOtherNodeError))

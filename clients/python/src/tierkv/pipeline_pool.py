@@ -1,7 +1,7 @@
 """Pipelines on pooled asyncio connections. Unlike those of redis-py, they are never resent."""
 
 import asyncio
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -29,7 +29,10 @@ class Route:
     """Selects the entry node of a pipeline, and names its connection while it runs."""
 
     is_hedge: bool = False
+    # The nodes that already have this pipeline.
+    excluded_node_ids: Collection[str | None] = ()
     connection: EntryConnection | None = None
+    is_sent: bool = False
 
 
 class PipelinePool:
@@ -78,6 +81,9 @@ class PipelinePool:
         is_reusable = False
         try:
             await self._connections.prepare_connection(connection, is_hedge=route.is_hedge)
+            if connection.node_id in route.excluded_node_ids:
+                raise NoOtherNodeError
+            route.is_sent = True
             await connection.redis.send_packed_command(request)
             for _ in range(reply_count):
                 replies.append(await read_reply(connection.redis))
