@@ -1,9 +1,9 @@
 # A cold start under request caps has late reads and stalled takeovers
 
 - ID: K15
-- State: partly fixed
+- State: fixed
 - Found by: the cold-start scenario
-- Test: `cold_start_finishes_under_a_low_cap_on_log_downloads` and `cold_start_of_four_nodes_finishes_under_one_low_cap` in `crates/tierkv-cluster/tests/cluster/throttling.rs`
+- Test: `cold_start_finishes_under_a_low_cap_on_log_downloads` and `cold_start_of_four_nodes_finishes_under_one_low_cap` in `crates/tierkv-cluster/tests/cluster/throttling.rs`; `crates/tierkv-server/tests/server/read_deadlines.rs`
 
 ## Symptom
 
@@ -39,4 +39,5 @@ On a store that throttles every request, a takeover or a tool that reads logs re
 With 40 nodes on 32 saturated cores and 100,000 reads/s through the endpoint, the slowest read took 2.8 and 3.1 s, just after the takeovers. The three-node check gave 1.95 to 2.37 s.
 Timings at the entry node showed reads that had lacked an owner, and whose deadline each outcome of an earlier read in their stream then extended by 130 ms. Such reads now have a fixed deadline, which a wait for credit does not restart either.
 Three of four three-node runs then gave 1.94 s, and one 2.07 s. Passing the remaining time to the owner for more reads, and capping the allowance for round trips, had no visible effect by themselves.
-Owners still often leave these reads unanswered until the entry node's deadline; that is not traced. The run of 40 nodes was not repeated.
+Owners still often left these reads unanswered until the entry node's deadline, because a batch's replies waited for its last load.
+[One clock for each connection](../read-deadlines.md) has replaced those corrections. The run of 40 nodes was not repeated.

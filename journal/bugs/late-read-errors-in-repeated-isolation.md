@@ -1,9 +1,9 @@
 # Reads of a long pipeline fail late while two nodes lose each other repeatedly
 
 - ID: request-path-792
-- State: open
+- State: fixed
 - Found by: the request-path simulation, seed 792
-- Test: `known_bug_reads_fail_late_in_repeated_isolation` in `tests/simulation/tests/simulation/request_path.rs`
+- Test: `pipelines_stay_within_small_client_buffers` in `tests/simulation/tests/simulation/request_path.rs`
 
 ## Symptom
 
@@ -15,3 +15,7 @@ Not traced. The commands are beyond the first group that the buffers admit, so t
 
 The seed first exceeded the client buffers, which hid this. Each overdue read was sent to the silent owner in a stream of its own and failed at once, and 180 such streams held 10 KB each. Such a read now fails without an attempt.
 Two guesses were wrong: the rounding of buffer sizes, and too many open streams of one connection. A limit on those never applied, because the entry node had already forgotten them.
+
+## Fix
+
+[One clock for each connection](../read-deadlines.md) counts the wait before admission. The seed passes with the limit of 2 s.

@@ -123,6 +123,11 @@ impl Failure {
         self.get_code_index() == Self::PartialWrite.get_code_index()
     }
 
+    /// Returns whether it reports a timeout or an overload.
+    pub fn is_transient(&self) -> bool {
+        matches!(FAILURE_CODES[self.get_code_index()], "UNAVAILABLE" | "OOM" | "INDETERMINATE")
+    }
+
     /// Returns `None` unless an entry node repeats the command instead of sending this error.
     pub fn to_refusal(&self) -> Option<Refusal> {
         match *self {

@@ -5,7 +5,7 @@
 use std::sync::atomic::Ordering;
 
 use futures::future::join_all;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::client::{Reply, Request};
 use crate::harness::{SECOND, TestCluster, get_peer_address};
@@ -13,12 +13,11 @@ use crate::harness::{SECOND, TestCluster, get_peer_address};
 const SET_FOR_A_DAY: Request = Request::SetExpiring { time_to_live_ms: 86_400_000 };
 
 /// The first `restart_count` of three nodes restart with other clocks just after a key of node 0 expires.
-async fn check_restart(restart_count: usize, offsets_ms: [i64; 2], seed: u64) {
+async fn check_restart(restart_count: usize, offsets_ms: [i64; 2], seed: u64, has_standbys: bool) {
     let cluster = TestCluster::create(seed, 3).await;
     let start_node = async |index, offset_ms| {
         let mut config = cluster.create_config(index);
-        // A node that reaches neither the replica nor a witness cannot end a term (Q7).
-        config.standby_interval.take_if(|_| restart_count == 1);
+        config.standby_interval.take_if(|_| !has_standbys);
         cluster.try_start_node(index, config, offset_ms).await.unwrap();
     };
     cluster.backend.set_latency(tierkv_store::Latency::Fixed(SECOND / 500));
@@ -36,20 +35,29 @@ async fn check_restart(restart_count: usize, offsets_ms: [i64; 2], seed: u64) {
         cluster.pause_node(index);
     }
     join_all((0..restart_count).map(|index| start_node(index, offsets_ms[1]))).await;
+    if has_standbys && restart_count < 3 {
+        // A node that reaches neither the replica nor a witness cannot end a term (Q7).
+        let result = timeout(10 * SECOND, cluster.execute(0, namespace, Request::Get)).await;
+        assert!(result.is_err(), "the node answered {result:?} during the term");
+        cluster.network.heal();
+        (restart_count..3).for_each(|index| cluster.resume_node(index));
+    }
     assert_eq!(cluster.execute(0, namespace, Request::Get).await, None, "{offsets_ms:?}");
 }
 
 #[tokio::test(start_paused = true)]
 async fn expired_key_stays_expired_if_its_restarted_owner_reaches_no_witness() {
     for seed in 0..4 {
-        check_restart(1, [490, -490], seed).await;
+        for has_standbys in [false, true] {
+            check_restart(1, [490, -490], seed, has_standbys).await;
+        }
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn expired_key_stays_expired_if_all_nodes_restart_with_slower_clocks() {
     for (seed, offsets_ms) in (0..4).zip([[490, -490], [1400, -400]].into_iter().cycle()) {
-        check_restart(3, offsets_ms, seed).await;
+        check_restart(3, offsets_ms, seed, true).await;
     }
 }
 

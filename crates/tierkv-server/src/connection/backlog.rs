@@ -26,6 +26,8 @@ fn is_shed_read(time: Instant, read_timeout: Duration, last_load_failure: Option
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Backlog {
     pub(super) start_time: Option<Instant>,
+    /// When the first request that has not started was complete, at the earliest.
+    pub(super) input_time: Option<Instant>,
     /// Since when the first request waits for an owner or for the SSD.
     held_since: Option<Instant>,
     held_duration: Duration,
@@ -36,11 +38,6 @@ pub(crate) struct Backlog {
 }
 
 impl Backlog {
-    #[inline]
-    pub fn get_start_time(&self) -> Option<Instant> {
-        self.start_time
-    }
-
     pub(super) fn record_stall(&mut self, now: Instant, is_held: bool) {
         self.start_time.get_or_insert(now);
         self.held_since = is_held.then_some(now);

@@ -65,8 +65,6 @@ pub(super) struct BatchRunner {
     /// have taken effect on another node, so its confirmation must start afterwards.
     ticket: Option<RoundTicket>,
     stall: Stall,
-    /// Since when a forwarding port has made no progress, and has waited only for reads.
-    hold_start_time: Option<Instant>,
     /// The consecutive commands that bypassed the limits. The write gate counts only those that reach it.
     continuation_count: u32,
     lookahead: Lookahead,
@@ -89,7 +87,6 @@ impl BatchRunner {
             reply_turn: ReplyTurn::new(&worker.write_scheduler),
             ticket: None,
             stall: Stall::Input,
-            hold_start_time: None,
             continuation_count: 0,
             lookahead: Lookahead::default(),
             expected_reply_bytes: 0,
@@ -166,6 +163,10 @@ impl BatchRunner {
         if replies.last_load_failure > Some(burst_time) {
             backlog.start_time.get_or_insert(burst_time);
         }
+        // The first request may have been incomplete since an earlier burst.
+        if old_stall == Stall::Input {
+            backlog.input_time = Some(burst_time);
+        }
         backlog.begin_step(&self.worker.server, replies, start_time);
         session.write_gate.begin_batch();
         self.flow_control.begin_batch(start_time, backlog.start_time.is_none());
@@ -176,10 +177,6 @@ impl BatchRunner {
         session.replies.reserve_bytes(self.expected_reply_bytes, &self.worker.buffer_pool);
         self.batch_start_time = start_time;
         let budget = get_budget(session);
-        let is_client_reading = budget.unsent_bytes == 0;
-        self.hold_start_time
-            .into_iter()
-            .for_each(|time| session.router.record_hold(time..start_time));
         let is_output_full = budget.unsent_bytes >= budget.limits.unsent_bytes;
         session.reply_gate.is_output_full = is_output_full;
         self.lookahead.begin_batch(is_output_full, &session.replies);
@@ -193,24 +190,10 @@ impl BatchRunner {
         self.expected_reply_bytes = reply_bytes.max(self.expected_reply_bytes * 7 / 8);
         session.router.finish_batch();
         if self.stall == Stall::Commands {
-            let is_held = session.router.is_blocked()
-                || session.load_gate.is_waiting()
-                || session
-                    .proxy
-                    .as_ref()
-                    .is_some_and(|proxy| proxy.forwarder.get_pipeline().has_unrouted_command());
+            let is_held = session.router.is_blocked() || session.load_gate.is_waiting();
             self.backlog.record_stall(start_time, is_held);
         }
         let has_entries = session.replies.get_next_sequence() > old_sequence;
-        let is_holding = self.stall == Stall::Commands
-            && session.proxy.is_some()
-            && is_client_reading
-            && !session.write_gate.has_unanswered_write(&session.replies);
-        self.hold_start_time = is_holding.then(|| {
-            self.hold_start_time
-                .filter(|_| !has_entries || session.replies.has_released_failure)
-                .unwrap_or(start_time)
-        });
         if has_entries {
             transport.record_batch(session.replies.needs_confirmation());
             let has_reads = session.replies.finish_batch(arrival_time, ticket);
@@ -247,11 +230,13 @@ impl BatchRunner {
         let prefetcher = CpuPrefetcher { server, cache_guard: &cache_guard, routes };
         let mut max_reply_bytes = limits.reply_bytes.saturating_sub(unsent_bytes);
         let mut step = Step::new(start_time, &session.replies);
+        arrivals.select_request(input.get_length() - 1);
+        let input_time = self.backlog.input_time.max(Some(arrivals.get_selected_burst_time()));
+        self.backlog.input_time = input_time;
         let backlog = self.backlog;
         let create_batch =
             |arrival| RequestBatch::new(&server.config, start_time, arrival, backlog, ticket);
         let is_reset = arrivals.get_peer_state() == PeerState::Reset;
-        arrivals.select_request(input.get_length() - 1);
         let (mut batch, mut has_write) = (create_batch(arrivals.get_arrival()), false);
         let (mut has_read, mut needs_turn) = (false, session.proxy.is_some());
         loop {

@@ -64,6 +64,12 @@ impl RequestBatch {
         commit_deadline.map_or(max_time, |deadline| deadline.clamp(min_time, max_time))
     }
 
+    /// Returns when its first request arrived. Unlike `arrival`, no reply renews it (F7).
+    #[inline]
+    pub fn get_input_time(&self) -> Instant {
+        self.backlog.input_time.unwrap_or(self.start_time)
+    }
+
     /// Returns whether its writes have waited for a quarter of `write_timeout`.
     #[inline]
     pub fn is_late(&self) -> bool {

@@ -306,17 +306,10 @@ impl Router {
     }
 
     /// Records that no command could start during `hold`, through no fault of the client.
-    pub(super) fn record_hold(&mut self, hold: Range<Instant>) {
+    fn record_hold(&mut self, hold: Range<Instant>) {
         if hold.end > hold.start + self.worker.server.config.hold_timeout.get() / 8 {
             self.long_hold = Some(hold);
         }
-    }
-
-    /// Returns the time from which the timeouts of a read in `batch` run, if it is forwarded.
-    #[inline]
-    pub fn get_read_start_time(&self, batch: &RequestBatch) -> Instant {
-        let hold = self.find_recent_hold(batch.start_time);
-        hold.map_or(batch.start_time, |hold| hold.start.max(batch.arrival.time))
     }
 
     #[inline]

@@ -46,8 +46,10 @@ pub(crate) struct Command<T> {
     pub access: Access,
     /// Replaces the timeout of a plain read, in microseconds.
     pub client_timeout_us: Option<u32>,
-    /// Since when the connection's input has waited for admission.
-    pub backlog_time: Instant,
+    /// Its arrival, or the origin of the connection's clock at its admission (F7).
+    pub(super) start_time: Instant,
+    /// The number after that of the connection's previous write.
+    pub(super) write_end_number: CommandNumber,
     pub payload: T,
     /// The epoch that the latest attempt named.
     pub epoch: u64,
@@ -57,6 +59,7 @@ pub(crate) struct Command<T> {
     pub refusal: Option<Refusal>,
     /// How often an owner has refused it while it was the first unfinished command.
     pub(super) leading_refusal_count: u8,
+    /// When it was added, or last stopped waiting for credit.
     pub(super) admission_time: Instant,
     pub(super) state: State,
     /// The reserved size of the reply while it is sent. Otherwise the size that it needs, if that is known.
@@ -67,12 +70,19 @@ pub(crate) struct Command<T> {
 
 impl<T> Command<T> {
     #[inline]
-    pub fn new(slot: u16, access: Access, admission_time: Instant, payload: T) -> Self {
+    pub fn new(
+        slot: u16,
+        access: Access,
+        arrival_time: Instant,
+        admission_time: Instant,
+        payload: T,
+    ) -> Self {
         Self {
             slot,
             access,
             client_timeout_us: None,
-            backlog_time: admission_time,
+            start_time: arrival_time,
+            write_end_number: 0,
             payload,
             epoch: 0,
             predecessor: None,

@@ -6,22 +6,19 @@ use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::time::Instant;
 
 use super::{
-    Access, Command, CommandNumber, Destination, IN_PLACE, Pipeline, Refusal, Slot, State,
+    Access, Batch, Command, CommandNumber, Destination, IN_PLACE, Pipeline, Refusal, Slot, State,
 };
 use crate::failure::Failure;
 
 const ROUTE_TIMEOUT: Duration = Duration::from_secs(2);
-/// A plain read has this much more than `read_timeout`, so that a planned move does not shorten its load.
-const ROUTE_GRACE_PERIOD: Duration = Duration::from_millis(300);
-/// The time that an owner has to answer from its cache, even past the read's deadline.
-const RESPONSE_GRACE_PERIOD: Duration = Duration::from_millis(130);
-/// The same past `CLIENT READTIMEOUT`, and for each link's first late attempt behind a read that has timed out.
-/// Two round trips are added to both.
+/// A plain read may wait this long, as for a planned move, before its load gets less than `read_timeout`.
+const ROUTE_GRACE_PERIOD: Duration = Duration::from_millis(250);
+/// The entry node waits this much longer than the owner, whose failures keep the later replies of a stream.
+const RESPONSE_GRACE_PERIOD: Duration = Duration::from_millis(100);
+/// The same past `CLIENT READTIMEOUT`, beside the round trips.
 const CLIENT_GRACE_PERIOD: Duration = Duration::from_millis(9);
-/// The round trips of a busy or new link extend `read_timeout` by at most this, so a read ends within 2 s.
-const MAX_TRANSIT_TIME: Duration = Duration::from_millis(20);
-/// Attempts that find no owner belong to one period unless they are this far apart.
-const MAX_RETRY_GAP: Duration = Duration::from_millis(500);
+/// A read that is admitted too late has this time and the round trips to be answered from a cache.
+const LATE_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(40);
 /// A late read may need one more attempt each to learn its epoch, its reply size and the witnesses.
 const MAX_REFUSAL_COUNT: u8 = 3;
 const MIN_BACKOFF: Duration = Duration::from_millis(1);
@@ -38,41 +35,66 @@ impl Slot {
     }
 }
 
-impl<T> Command<T> {
-    /// A read behind a refused one of its slot has waited too, without a refusal of its own.
-    #[inline]
-    pub fn has_waited(&self, now: Instant) -> bool {
-        self.refusal.is_some() || now > self.admission_time + ROUTE_GRACE_PERIOD
-    }
-}
-
 impl<T> Pipeline<T> {
-    /// Returns the time from which the timeouts of the unfinished command `number` run.
-    pub fn get_start_time(&self, number: CommandNumber) -> Instant {
-        let command = self.get_command(number);
-        let slot = &self.slots[&command.slot];
-        let resume_time = (slot.resume_time)
-            .filter(|_| !(slot.is_resumed_by_credit && self.has_waited_for_failover(command)));
-        resume_time.map_or(command.admission_time, |time| time.max(command.admission_time))
-    }
-
-    /// Returns whether `command` has shared a period without an owner that is longer than a planned move.
-    /// Neither a wait for credit nor the progress of its stream then extends its timeouts.
+    /// Returns when a plain read stops waiting for an owner or a load.
     #[inline]
-    fn has_waited_for_failover(&self, command: &Command<T>) -> bool {
-        self.unrouted_period.as_ref().is_some_and(|period| {
-            period.end >= command.admission_time && period.end > period.start + ROUTE_GRACE_PERIOD
-        })
+    fn get_read_deadline(&self, command: &Command<T>, read_timeout: Duration) -> Instant {
+        self.clock.get_start_time(command.start_time) + read_timeout + ROUTE_GRACE_PERIOD
     }
 
-    pub(super) fn extend_unrouted_period(&mut self, now: Instant) {
-        let period = self.unrouted_period.take().filter(|period| now < period.end + MAX_RETRY_GAP);
-        self.unrouted_period = Some(period.map_or(now, |period| period.start)..now);
+    /// Returns the end of `CLIENT READTIMEOUT`, which does not count the wait for admission.
+    #[inline]
+    fn get_client_deadline(&self, command: &Command<T>) -> Option<Instant> {
+        let timeout = command.get_client_timeout()?;
+        Some(self.clock.get_attempt_time(command.admission_time) + timeout)
     }
 
-    /// Returns the deadline of a plain read, without `CLIENT READTIMEOUT`.
-    pub fn get_read_deadline(&self, number: CommandNumber, read_timeout: Duration) -> Instant {
-        self.get_start_time(number) + read_timeout + ROUTE_GRACE_PERIOD
+    /// Returns what the owner gets at `now` of `CLIENT READTIMEOUT`, and of `read_timeout` if that is less than all.
+    #[inline]
+    pub fn get_owner_timeouts(
+        &self,
+        command: &Command<T>,
+        read_timeout: Duration,
+        now: Instant,
+    ) -> (Option<Duration>, Option<Duration>) {
+        if command.access.is_write() || self.follows_write(command) {
+            return (command.get_client_timeout(), None);
+        }
+        let load_timeout = (self.is_late(command.start_time, now))
+            .then(|| self.get_read_deadline(command, read_timeout) - now);
+        (self.get_client_deadline(command).map(|deadline| deadline - now), load_timeout)
+    }
+
+    /// Returns whether a read that is admitted at `now` has less than `read_timeout` left. It must then not
+    /// run in place, where no deadline of the pipeline would end it.
+    #[inline]
+    pub fn is_admission_late(&self, arrival_time: Instant, now: Instant) -> bool {
+        self.is_late(arrival_time, now) && self.write_end_number <= self.first_number
+    }
+
+    #[inline]
+    fn is_late(&self, arrival_time: Instant, now: Instant) -> bool {
+        self.clock.get_start_time(arrival_time) + ROUTE_GRACE_PERIOD < now
+    }
+
+    /// The deadline of a read behind an unanswered write is not known yet, because that reply can move it.
+    #[inline]
+    fn follows_write(&self, command: &Command<T>) -> bool {
+        command.write_end_number > self.first_number
+    }
+
+    /// Call it after each attempt to send replies to the client.
+    #[inline]
+    pub fn record_output(&mut self, has_unread_replies: bool, get_time: impl FnOnce() -> Instant) {
+        self.clock.record_output(has_unread_replies, get_time);
+    }
+
+    /// Records that the owner has ended `batch`, or that its link has failed.
+    #[inline]
+    pub fn record_batch_end(&mut self, batch: &Batch) {
+        if self.silent_streams.get(&batch.link_id) == Some(&batch.stream_number) {
+            self.silent_streams.remove(&batch.link_id);
+        }
     }
 
     /// Returns whether a command is waiting for an owner.
@@ -89,15 +111,13 @@ impl<T> Pipeline<T> {
 
     #[inline]
     pub(super) fn expire_route_failure(&mut self, now: Instant) {
-        if self.route_failure_time.take_if(|time| now > *time + ROUTE_TIMEOUT).is_some() {
-            self.silent_link_ids.clear();
-        }
+        self.route_failure_time.take_if(|time| now > *time + ROUTE_TIMEOUT);
     }
 
     /// Returns the error of a waiting command whose latest refusal is final at `now`. A write that some
     /// node answers waits until it is too old (A3).
     pub(super) fn find_timeout(
-        &mut self,
+        &self,
         number: CommandNumber,
         read_timeout: Duration,
         now: Instant,
@@ -115,61 +135,53 @@ impl<T> Pipeline<T> {
             Refusal::NoCredit { .. } => Failure::ClientBuffersFull,
             _ => Failure::Overdue,
         };
-        let timeout = match command.access {
-            Access::PlainRead if is_bug_planted("late_read_deadline") => 2 * ROUTE_TIMEOUT,
-            Access::PlainRead => (command.get_client_timeout().into_iter())
-                .fold(read_timeout + ROUTE_GRACE_PERIOD, Duration::min),
-            _ => ROUTE_TIMEOUT,
+        let start_time = self.clock.get_start_time(command.start_time);
+        let deadline = match command.access {
+            Access::PlainRead if is_bug_planted("late_read_deadline") => {
+                start_time + 2 * ROUTE_TIMEOUT
+            }
+            Access::PlainRead => (self.get_client_deadline(command).into_iter())
+                .fold(self.get_read_deadline(command, read_timeout), Instant::min),
+            _ => start_time + ROUTE_TIMEOUT,
         };
-        // A long pipeline waits once, and not once for each group of commands that is admitted.
-        let start_time = match (&failure, self.route_failure_time) {
-            (Failure::NoOwner, Some(_)) => command.backlog_time,
-            _ => self.get_start_time(number),
-        };
-        (now >= start_time + timeout).then_some(failure)
+        (now >= deadline).then_some(failure)
     }
 
     /// Returns when the first unfinished command fails, if it is a forwarded plain read. Replies leave
-    /// in order, so no later command needs a timer.
+    /// in order, so neither a later command nor one behind an unanswered write needs a timer.
     #[inline]
     fn get_response_deadline(&self, index: usize, read_timeout: Duration) -> Option<Instant> {
-        let command =
-            self.commands.get(index).filter(|command| command.access == Access::PlainRead)?;
-        let stream = match command.state {
-            State::Sent(stream_index) => Some(self.streams.get(stream_index as usize)?),
+        let command = self.commands.get(index).filter(|command| {
+            command.access == Access::PlainRead && !self.follows_write(command)
+        })?;
+        let get_round_trip_time =
+            |index: u32| Some(self.streams.get(index as usize)?.round_trip_time);
+        let round_trip_time = match command.state {
+            State::Sent(stream_index) => get_round_trip_time(stream_index)?,
             // A lost write of its slot can keep it from its next attempt.
-            _ if command.refusal.is_some_and(Refusal::is_unrouted) => None,
+            _ if command.refusal.is_some_and(Refusal::is_unrouted) => Duration::ZERO,
             _ => {
                 let slot = Some(&self.slots[&command.slot]).filter(|slot| slot.sent_count > 0)?;
-                Some(self.streams.get(slot.stream_index as usize)?)
+                get_round_trip_time(slot.stream_index)?
             }
         };
-        let (timeout, grace_period) = match command.get_client_timeout() {
-            Some(timeout) if timeout <= read_timeout => (timeout, CLIENT_GRACE_PERIOD),
-            _ => (read_timeout + ROUTE_GRACE_PERIOD, RESPONSE_GRACE_PERIOD),
-        };
-        let start_time = self.get_start_time(self.first_number + index as u64);
-        let Some(stream) = stream else { return Some(start_time + timeout + grace_period) };
-        let transit_time = 2 * stream.round_trip_time;
-        let max_transit_time =
-            if grace_period == CLIENT_GRACE_PERIOD { transit_time } else { MAX_TRANSIT_TIME };
-        let deadline = start_time + timeout + grace_period + transit_time.min(max_transit_time);
-        let progress_timeout = if stream.has_write || command.state == State::Waiting {
-            timeout + grace_period
-        } else if stream.has_progress && self.has_waited_for_failover(command) {
-            return Some(deadline);
-        } else if self.route_failure_time.is_none() || stream.has_progress {
-            grace_period
-        } else if self.silent_link_ids.contains(&stream.link_id) {
-            return Some(deadline);
-        } else {
-            CLIENT_GRACE_PERIOD
-        };
-        Some(deadline.max(stream.progress_time + progress_timeout + transit_time))
+        let transit_time = u32::from(MAX_REFUSAL_COUNT) * round_trip_time;
+        let deadline = (self.get_read_deadline(command, read_timeout) + RESPONSE_GRACE_PERIOD).max(
+            self.clock.get_attempt_time(command.admission_time)
+                + LATE_ATTEMPT_TIMEOUT
+                + transit_time,
+        );
+        let add_grace_period = |time| time + CLIENT_GRACE_PERIOD + transit_time;
+        Some(
+            self.get_client_deadline(command)
+                .map(add_grace_period)
+                .into_iter()
+                .fold(deadline, Instant::min),
+        )
     }
 
-    /// Returns whether an attempt of command `number` at `destination` would time out at once. Its
-    /// stream would still occupy the owner.
+    /// Returns whether command `number` is an overdue read, and an earlier read has timed out at
+    /// `destination` in a batch that has not ended. The attempts of a long pipeline would otherwise add up.
     #[inline]
     pub(super) fn is_attempt_overdue(
         &self,
@@ -178,12 +190,10 @@ impl<T> Pipeline<T> {
         read_timeout: Duration,
         now: Instant,
     ) -> bool {
-        self.silent_link_ids.contains(&destination.link_id)
-            && self.get_command(number).access == Access::PlainRead
-            && now >= self.get_read_deadline(number, read_timeout) + RESPONSE_GRACE_PERIOD
-            && !self.streams.iter().any(|(_, stream)| {
-                stream.link_id == destination.link_id && (stream.has_progress || stream.has_write)
-            })
+        let command = self.get_command(number);
+        self.silent_streams.contains_key(&destination.link_id)
+            && command.access == Access::PlainRead
+            && now >= self.get_read_deadline(command, read_timeout)
     }
 
     /// Fails the leading reads whose owners have not answered in time.
@@ -203,10 +213,8 @@ impl<T> Pipeline<T> {
             };
             if self.commands[index].client_timeout_us.is_none() {
                 self.route_failure_time = Some(now);
-                let link_id = self.streams[stream_index as usize].link_id;
-                if !self.silent_link_ids.contains(&link_id) {
-                    self.silent_link_ids.push(link_id);
-                }
+                let stream = &self.streams[stream_index as usize];
+                self.silent_streams.insert(stream.link_id, stream.number);
             }
             self.try_finish_command(number, false, now);
             self.failures.push_back((number, Failure::Overdue));

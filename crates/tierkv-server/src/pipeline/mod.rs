@@ -9,6 +9,7 @@
 //! - The sent commands of a slot share one stream and one epoch.
 //! - A command is not sent while an earlier one of its slot waits.
 
+mod clock;
 mod command;
 mod credit;
 mod deadlines;
@@ -19,7 +20,6 @@ mod outcome;
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Range;
 use std::time::Duration;
 
 use hashbrown::HashMap;
@@ -28,6 +28,8 @@ use slab::Slab;
 use tierkv_runtime::instrument::is_bug_planted;
 use tokio::time::Instant;
 
+use self::clock::Clock;
+pub(crate) use self::clock::Release;
 use self::command::State;
 pub(crate) use self::command::{Access, Command, CommandNumber};
 use self::credit::Credit;
@@ -55,9 +57,6 @@ struct Slot {
     applied_number: CommandNumber,
     backoff_count: u8,
     retry_time: Option<Instant>,
-    /// When its commands last stopped waiting for a write of the slot, or for credit (F7).
-    resume_time: Option<Instant>,
-    is_resumed_by_credit: bool,
 }
 
 struct Stream {
@@ -66,14 +65,10 @@ struct Stream {
     round_trip_time: Duration,
     last_number: CommandNumber,
     sent_count: u32,
-    /// One of its writes has ended, so its later outcomes may have waited for a commit.
-    has_write: bool,
     /// Commands may join it after its first batch.
     is_open: bool,
     /// Its creation, or its latest outcome other than a failed read.
     progress_time: Instant,
-    /// It has had such an outcome.
-    has_progress: bool,
     /// The index of its element of `batches`.
     batch_index: Option<usize>,
 }
@@ -113,12 +108,15 @@ pub(crate) struct Pipeline<T> {
     retry_time: Option<Instant>,
     /// The latest pass left a command without an owner.
     has_unrouted_command: bool,
-    /// The latest period in which some command had no owner.
-    unrouted_period: Option<Range<Instant>>,
+    clock: Clock,
+    /// The number after that of the latest write.
+    write_end_number: CommandNumber,
+    /// When a dispatch last found commands that were waiting for credit.
+    credit_wait_time: Option<Instant>,
     /// When a command last failed because no owner answered it.
     route_failure_time: Option<Instant>,
-    /// The links on which a read has timed out, while `route_failure_time` is present.
-    silent_link_ids: Vec<u64>,
+    /// By link ID, the number of the stream on which a read has timed out, until a batch of it ends.
+    silent_streams: BTreeMap<u64, u64>,
     /// By slot, the unanswered write that found no owner (F6).
     failed_writes: BTreeMap<u16, CommandNumber>,
     credit: Credit,
@@ -142,9 +140,11 @@ impl<T> Default for Pipeline<T> {
             needs_pass: false,
             retry_time: None,
             has_unrouted_command: false,
-            unrouted_period: None,
+            clock: Clock::default(),
+            write_end_number: 0,
+            credit_wait_time: None,
             route_failure_time: None,
-            silent_link_ids: Vec::new(),
+            silent_streams: BTreeMap::new(),
             failed_writes: BTreeMap::new(),
             credit: Credit::default(),
             batches: Vec::new(),
@@ -193,8 +193,8 @@ impl<T> Pipeline<T> {
     }
 
     #[inline]
-    pub fn get_first_payload(&self) -> Option<&T> {
-        self.commands.front().map(|command| &command.payload)
+    pub fn get_first_command(&self) -> Option<&Command<T>> {
+        self.commands.front()
     }
 
     pub fn list_later_payloads(&mut self, number: CommandNumber) -> impl Iterator<Item = &mut T> {
@@ -224,13 +224,23 @@ impl<T> Pipeline<T> {
         slot.unfinished_count += 1;
         slot.sent_count += 1;
         slot.stream_index = IN_PLACE;
-        self.commands.push_back(Command { state: State::Sent(IN_PLACE), ..command });
+        self.push_command(Command { state: State::Sent(IN_PLACE), ..command });
     }
 
     #[inline]
     pub fn add_command(&mut self, command: Command<T>) {
         self.slots.entry(command.slot).or_default().unfinished_count += 1;
         self.credit.new_count += usize::from(command.access.needs_credit());
+        self.push_command(command);
+    }
+
+    #[inline]
+    fn push_command(&mut self, mut command: Command<T>) {
+        command.start_time = self.clock.get_start_time(command.start_time);
+        command.write_end_number = self.write_end_number;
+        if command.access.is_write() {
+            self.write_end_number = self.first_number + self.commands.len() as u64 + 1;
+        }
         self.commands.push_back(command);
     }
 
@@ -297,9 +307,6 @@ impl<T> Pipeline<T> {
         } else if refusal.needs_backoff() || is_overtaken_again {
             slot.start_backoff(now);
         }
-        if refusal.is_unrouted() {
-            self.extend_unrouted_period(now);
-        }
         self.add_waiting(number);
         self.needs_pass = true;
         if number < self.first_unfinished_number {
@@ -324,12 +331,10 @@ impl<T> Pipeline<T> {
             self.refuse_command(number, Refusal::Retry, now);
             return false;
         }
-        // The reads behind a failed one have had as much time as it had.
         self.end_flight(number, (may_apply || access.is_write()).then_some(now));
         self.leave_slot(number, |slot| {
             slot.sent_count -= 1;
             if access.is_write() {
-                (slot.resume_time, slot.is_resumed_by_credit) = (Some(now), false);
                 slot.applied_number = slot.applied_number.max(if may_apply { number } else { 0 });
             }
         });
@@ -338,17 +343,26 @@ impl<T> Pipeline<T> {
 
     /// Forgets the leading commands whose replies have been released.
     #[inline]
-    pub fn remove_answered(&mut self, now: Instant, mut try_remove: impl FnMut(&T) -> bool) {
+    pub fn remove_answered(
+        &mut self,
+        release: Release,
+        read_timeout: Duration,
+        mut try_remove: impl FnMut(&T) -> bool,
+    ) {
+        let (start_time, mut admission_time) =
+            (self.commands.front().map(|command| command.start_time), None);
         while let Some(command) = self.commands.front()
             && try_remove(&command.payload)
         {
+            admission_time = Some(command.admission_time);
             if command.state == State::Sent(IN_PLACE) {
-                self.try_finish_command(self.first_number, false, now);
+                self.try_finish_command(self.first_number, false, release.time);
             }
             assert_eq!(self.commands[0].state, State::Finished, "an answered command is running");
             self.commands.pop_front();
             self.first_number += 1;
         }
+        self.clock.record_release(&release, start_time.zip(admission_time), read_timeout);
         self.first_new_number = self.first_new_number.max(self.first_number);
         if !self.failed_writes.is_empty() {
             self.failed_writes.retain(|_, number| *number >= self.first_number);
@@ -368,8 +382,6 @@ impl<T> Pipeline<T> {
         if let Some(stream) = self.streams.get_mut(index as usize) {
             stream.sent_count -= 1;
             stream.progress_time = progress_time.unwrap_or(stream.progress_time);
-            stream.has_progress |= progress_time.is_some();
-            stream.has_write |= command.access.is_write();
             if stream.sent_count == 0 {
                 self.streams.remove(index as usize);
             }

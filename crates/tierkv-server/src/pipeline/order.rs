@@ -32,8 +32,6 @@ pub(crate) enum Check {
 /// What a dispatch needs to know of the node.
 pub(crate) trait Environment<T> {
     fn get_time(&self) -> Instant;
-    /// Returns when a command of the connection last succeeded, or when it last waited for its client.
-    fn get_progress_time(&self) -> Instant;
     fn get_read_timeout(&self) -> Duration;
     fn get_credit_limits(&self) -> CreditLimits;
     /// Applies the rules against abandoned writes, before each attempt.
@@ -61,6 +59,9 @@ impl<T> Pipeline<T> {
         self.expire_route_failure(now);
         self.expire_reads(environment.get_read_timeout(), now);
         self.credit.limits = environment.get_credit_limits();
+        if self.credit.is_exhausted {
+            self.credit_wait_time = Some(now);
+        }
         if self.needs_pass
             || self.credit.is_exhausted
             || self.retry_time.is_some_and(|time| now >= time)
@@ -165,7 +166,7 @@ impl<T> Pipeline<T> {
             return Ok(self.wait_until(time, refusal));
         }
         slot.retry_time = None;
-        let (stream_index, epoch) = (slot.stream_index, slot.epoch);
+        let (stream_index, epoch, slot_has_write) = (slot.stream_index, slot.epoch, slot.has_write);
         if slot.applied_number > number
             && !is_bug_planted("repeat_after_later_write")
             && !is_bug_planted("repeat_behind_later_commands")
@@ -180,11 +181,13 @@ impl<T> Pipeline<T> {
         if access.is_write() && self.failed_writes.contains_key(&slot_number) {
             return Err(Failure::NoOwner);
         } else if refusal.is_some()
+            // A read that joins a write waits as long as that.
+            && (access.is_write() || !is_joining || !slot_has_write)
             && let Some(failure) = self.find_timeout(number, environment.get_read_timeout(), now)
         {
             return Err(failure);
         }
-        let Some(credit_bytes) = self.find_credit(number, environment.get_progress_time()) else {
+        let Some(credit_bytes) = self.find_credit(number) else {
             return Ok(false);
         };
         let target = if self.commands[index].credit_bytes > credit_bytes {
@@ -208,9 +211,9 @@ impl<T> Pipeline<T> {
         Ok(true)
     }
 
-    /// Returns `None` if the command waits for credit. That wait counts against its timeouts only from `progress_time`.
+    /// Returns `None` if the command waits for credit. The end of that wait is a new admission (F7).
     #[inline]
-    fn find_credit(&mut self, number: CommandNumber, progress_time: Instant) -> Option<u32> {
+    fn find_credit(&mut self, number: CommandNumber) -> Option<u32> {
         let index = (number - self.first_number) as usize;
         // The earlier parts of a command are not answered before its last one.
         let is_first =
@@ -227,11 +230,12 @@ impl<T> Pipeline<T> {
         if credit_bytes.is_none() {
             record_probe("server.forwarded_read_postponed");
             command.refusal = Some(Refusal::NoCredit { reply_bytes: command.credit_bytes });
-        } else if matches!(command.refusal, Some(Refusal::NoCredit { .. } | Refusal::Expired)) {
-            let slot = self.slots.get_mut(&command.slot).expect(SLOT_INVARIANT);
-            if slot.resume_time < Some(progress_time) {
-                (slot.resume_time, slot.is_resumed_by_credit) = (Some(progress_time), true);
-            }
+        } else if let Some(time) =
+            self.credit_wait_time.filter(|time| *time > command.admission_time)
+            && !command.refusal.is_some_and(Refusal::is_unrouted)
+        {
+            (command.start_time, command.admission_time) =
+                (self.clock.get_start_time(command.start_time), time);
         }
         credit_bytes
     }
@@ -255,9 +259,6 @@ impl<T> Pipeline<T> {
         let (command, now) = (self.get_command_mut(number), environment.get_time());
         command.refusal = Some(refusal);
         let slot = command.slot;
-        if refusal.is_unrouted() {
-            self.extend_unrouted_period(now);
-        }
         if let Some(failure) = self.find_timeout(number, environment.get_read_timeout(), now) {
             return Err(failure);
         }
@@ -286,10 +287,8 @@ impl<T> Pipeline<T> {
             round_trip_time,
             last_number: number,
             sent_count: 0,
-            has_write: false,
             is_open: has_streams,
             progress_time: now,
-            has_progress: false,
             batch_index: None,
         }) as u32
     }

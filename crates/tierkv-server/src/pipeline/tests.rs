@@ -13,8 +13,6 @@ const MAX_REPLY_BYTES: u32 = 3000;
 struct Node {
     random: StdRng,
     now: Instant,
-    /// Defaults to `now`.
-    progress_time: Option<Instant>,
     /// The probability of each refusal.
     fault_probability: f64,
     credit_bytes: usize,
@@ -24,10 +22,6 @@ struct Node {
 impl Environment<u64> for Node {
     fn get_time(&self) -> Instant {
         self.now
-    }
-
-    fn get_progress_time(&self) -> Instant {
-        self.progress_time.unwrap_or(self.now)
     }
 
     fn get_read_timeout(&self) -> Duration {
@@ -89,7 +83,6 @@ impl Run {
         let node = Node {
             random: StdRng::seed_from_u64(seed),
             now: Instant::now(),
-            progress_time: None,
             fault_probability,
             credit_bytes,
         };
@@ -101,6 +94,7 @@ impl Run {
         self.pipeline.add_command(Command::new(
             slot as u16,
             access,
+            self.node.now,
             self.node.now,
             self.results.len() as u64,
         ));
@@ -122,8 +116,12 @@ impl Run {
             assert!(self.results[number as usize].1.replace(Err(failure)).is_none());
         }
         let results = self.results[self.answered_count..].iter();
-        self.answered_count += results.take_while(|(_, result)| result.is_some()).count();
-        self.pipeline.remove_answered(self.node.now, |number| *number < self.answered_count as u64);
+        let results = Vec::from_iter(results.map_while(|(_, result)| result.as_ref()));
+        let (time, has_failure) = (self.node.now, results.iter().any(|result| result.is_err()));
+        self.answered_count += results.len();
+        let release = Release { time, starts_with_other_command: false, has_failure };
+        let is_answered = |number: &u64| *number < self.answered_count as u64;
+        self.pipeline.remove_answered(release, READ_TIMEOUT, is_answered);
     }
 
     fn execute_batch(&mut self, batch: Batch) {
@@ -274,7 +272,7 @@ fn write_that_finds_no_owner_fails_the_later_writes_until_its_reply() {
 
 #[test]
 fn wait_for_credit_does_not_restore_the_time_without_an_owner() {
-    for (unrouted_ms, expected_ms) in [(0, 0), (1000, 1210)] {
+    for (unrouted_ms, expected_ms) in [(0, None), (1000, Some(540))] {
         let mut run = Run::new(0, 0.0, 1 << 20);
         run.add_command(0, Access::PlainRead);
         let mut refuse_after = |delay_ms, refusal| {
@@ -286,15 +284,16 @@ fn wait_for_credit_does_not_restore_the_time_without_an_owner() {
         (0..=unrouted_ms / 10).for_each(|_| refuse_after(10, Refusal::NoOwner { epoch: 1 }));
         refuse_after(200, Refusal::NoCredit { reply_bytes: 1024 });
         run.pipeline.dispatch_commands(&mut run.node);
-        let elapsed = run.node.now - run.pipeline.get_start_time(0);
-        assert_eq!(elapsed, Duration::from_millis(expected_ms));
+        let command = run.pipeline.get_command(0);
+        let (_, timeout) = run.pipeline.get_owner_timeouts(command, READ_TIMEOUT, run.node.now);
+        assert_eq!(timeout.map(|timeout| timeout.as_millis()), expected_ms);
     }
 }
 
 #[test]
 fn read_that_its_owner_keeps_refusing_fails_at_its_deadline() {
     let refusals = [Refusal::NoCredit { reply_bytes: 1000 }, Refusal::Retry];
-    for (access, timeout_ms) in [(Access::PlainRead, 1800), (Access::Query, 2000)] {
+    for (access, timeout_ms) in [(Access::PlainRead, 1750), (Access::Query, 2000)] {
         for refusal in refusals {
             let mut run = Run::new(0, 0.0, 1 << 20);
             let deadline = run.node.now + Duration::from_millis(timeout_ms);
@@ -303,10 +302,8 @@ fn read_that_its_owner_keeps_refusing_fails_at_its_deadline() {
             while !run.pipeline.is_empty() {
                 assert!(run.node.now < deadline, "{access:?} is repeated after {refusal:?}");
                 run.outcomes.clear();
-                run.node.now += Duration::from_millis(100);
+                run.node.now += Duration::from_millis(50);
                 run.pipeline.refuse_command(0, refusal, run.node.now);
-                // The connection makes no progress.
-                run.node.progress_time = Some(deadline - Duration::from_millis(timeout_ms));
                 run.dispatch_commands();
             }
             assert_eq!(run.node.now, deadline);
@@ -335,7 +332,6 @@ fn write_that_is_overtaken_again_waits_before_its_next_attempt() {
 fn late_attempts_at_silent_owners_do_not_add_up() {
     let mut run = Run::new(0, 0.0, 0);
     let start_time = run.node.now;
-    run.node.progress_time = Some(start_time);
     (0..100).for_each(|index| run.add_command(index % SLOT_COUNT, Access::PlainRead));
     while !run.pipeline.is_empty() {
         run.dispatch_commands();

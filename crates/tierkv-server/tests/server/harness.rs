@@ -40,6 +40,7 @@ pub struct Deployment {
     pub tree_config: TreeConfig,
     pub namespace_count: u16,
     pub features: FeatureSet,
+    pub has_standbys: bool,
     pub row_cache_bytes: usize,
     pub disk_cache_bytes: u64,
     /// Replaces that of `server_config`. It is on, because most tests write to an owner.
@@ -62,6 +63,7 @@ impl Default for Deployment {
             tree_config: TreeConfig::default(),
             namespace_count: NAMESPACE_COUNT,
             features: FeatureSet::SUPPORTED,
+            has_standbys: true,
             row_cache_bytes: 64 << 20,
             disk_cache_bytes: 0,
             direct_writes: true,
@@ -96,7 +98,8 @@ impl Deployment {
         let engine = Engine::new(tree_context, row_cache, record, self.engine_config.clone());
         let address = format!("127.0.0.1:{}", 7000 + index);
         let peer_address = SocketAddr::from(([127, 0, 0, 1], 8000 + index));
-        let config = ClusterConfig::new(format!("node-{index}"), &address, peer_address);
+        let mut config = ClusterConfig::new(format!("node-{index}"), &address, peer_address);
+        config.standby_interval.take_if(|_| !self.has_standbys);
         let network = self.network.create_endpoint(peer_address);
         let context = ClusterContext { engine: engine.clone(), network, directory };
         let cluster = Cluster::start(context, config).await.unwrap();

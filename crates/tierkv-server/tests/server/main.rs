@@ -46,6 +46,7 @@ mod proxy_deadlines;
 mod proxy_limits;
 mod proxy_memory;
 mod rate_limits;
+mod read_deadlines;
 mod scripts;
 mod security;
 mod slow_disk;

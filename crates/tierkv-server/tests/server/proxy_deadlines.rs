@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use tierkv_cluster::NetworkFaults;
-use tierkv_format::FeatureSet;
 use tierkv_server::Port;
 use tierkv_store::{Fault, FaultRule, Method};
 use tokio::time::{Instant, sleep, timeout};
@@ -11,7 +10,9 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::harness::{Deployment, Node, get_namespace};
 use crate::pipelines::create_cold_deployment;
 
-async fn start_distant_nodes(deployment: &Deployment, one_way_ms: u64) -> [Node; 3] {
+const SHORT_OUTAGE: Duration = Duration::from_millis(500);
+
+pub async fn start_distant_nodes(deployment: &Deployment, one_way_ms: u64) -> [Node; 3] {
     let latency = Duration::from_millis(one_way_ms);
     deployment.network.set_faults(NetworkFaults { latency, ..NetworkFaults::default() });
     deployment.start_nodes().await
@@ -74,12 +75,12 @@ async fn client_read_timeout_does_not_count_the_wait_behind_a_write() {
     assert_eq!(client.run_pipeline(&commands).await, ["+OK", "$1", ":100000"]);
 }
 
-/// Leaves the namespace of `key` without an owner for half a second.
-async fn interrupt_namespace(owner: &Node, key: &str) {
+/// Leaves the namespace of `key` without an owner for `duration`.
+pub async fn interrupt_namespace(owner: &Node, key: &str, duration: Duration) {
     let namespaces = owner.cluster.list_owned_namespaces();
     owner.backend.set_client_faults([FaultRule::new(Fault::Unavailable).with_key("/manifest")]);
     namespaces.iter().find(|owned| owned.get_id() == get_namespace(key)).unwrap().fence();
-    sleep(Duration::from_millis(500)).await;
+    sleep(duration).await;
     owner.backend.set_client_faults([]);
 }
 
@@ -91,7 +92,7 @@ async fn read_behind_large_replies_waits_for_the_next_owner() {
         client.call(&format!("SETRANGE {key} {} x", 1 << 20)).await;
         client.send(&vec![format!("GET {key}"); read_count]).await;
         sleep(Duration::from_secs(3)).await;
-        let (replies, ()) = tokio::join!(biased; client.receive_replies(read_count), interrupt_namespace(&owner, &key));
+        let (replies, ()) = tokio::join!(biased; client.receive_replies(read_count), interrupt_namespace(&owner, &key, SHORT_OUTAGE));
         assert_eq!(replies.iter().find(|reply| reply.starts_with('-')), None);
     }
 }
@@ -111,7 +112,7 @@ async fn deferred_read_waits_for_the_next_owner() {
     };
     tokio::join!(receive_replies, async {
         sleep(Duration::from_secs(2)).await;
-        interrupt_namespace(&owner, &key).await;
+        interrupt_namespace(&owner, &key, SHORT_OUTAGE).await;
     });
 }
 
@@ -258,8 +259,15 @@ async fn client_read_timeout_does_not_count_the_wait_for_the_client() {
 
 #[tokio::test(start_paused = true)]
 async fn read_of_a_silent_owner_beside_a_large_reply_fails_within_two_seconds() {
-    // A replica would answer the read.
-    let deployment = Deployment { features: FeatureSet::EMPTY, ..create_cold_deployment() };
+    for has_standbys in [false, true] {
+        let reply = read_silent_owner_beside_large_reply(has_standbys).await;
+        assert!(reply.starts_with(if has_standbys { "$null" } else { "-UNAVAILABLE" }), "{reply}");
+    }
+}
+
+/// Returns the reply, which must arrive within 2 s.
+async fn read_silent_owner_beside_large_reply(has_standbys: bool) -> String {
+    let deployment = Deployment { has_standbys, ..create_cold_deployment() };
     let [entry, owner, other] = start_distant_nodes(&deployment, 1).await;
     let (key, large_key) = (owner.find_owned_key(), other.find_owned_key());
     let mut client = entry.connect_to_port(Port::Proxy);
@@ -271,9 +279,10 @@ async fn read_of_a_silent_owner_beside_a_large_reply_fails_within_two_seconds() 
     deployment.network.block_streams(entry.peer_address, owner.peer_address);
     let start_time = Instant::now();
     let replies = client.run_pipeline(&[format!("GET {large_key}"), format!("GET {key}")]).await;
-    assert!(replies[0].len() > 100_000 && replies[1].starts_with("-UNAVAILABLE"));
+    assert!(replies[0].len() > 100_000, "{}", replies[0]);
     let duration = start_time.elapsed();
     assert!(duration <= Duration::from_secs(2), "the read took over 2 s: {duration:?}");
+    replies[1].clone()
 }
 
 #[tokio::test(start_paused = true)]

@@ -44,7 +44,9 @@ fn node_stays_within_its_limit_under_load_and_in_an_outage() {
         let mut client = cluster.create_client();
         client.retried_codes.clear();
         let replies = client.run_commands(&create_writes(start..start + 1000));
-        assert!(replies.iter().all(|reply| reply.get_error_code().is_some()));
+        for code in replies.iter().map(Reply::get_error_code) {
+            assert!(matches!(code, Some("OOM" | "UNAVAILABLE" | "INDETERMINATE")), "{code:?}");
+        }
         if start == 29_000 {
             assert_eq!(replies[0].get_error_code(), Some("OOM"));
         }

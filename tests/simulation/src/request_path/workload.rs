@@ -72,7 +72,6 @@ impl Workload {
             fault_kinds: (0..fault_kind_count).map(|_| random.choose(&FAULT_KINDS)).collect(),
             fault_duration: Duration::from_millis(random.draw(3000..7000)),
             mean_fault_interval: random.draw_duration(400, 1500),
-            has_terms: false,
             ..Parameters::new(random.choose(&[2, 3, 3, 4]))
         };
         parameters.node.server.direct_writes = false;

@@ -1,4 +1,4 @@
-//! The seeds of the black-box workload of the request path, its planted bugs and its known bugs.
+//! The seeds of the black-box workload of the request path, and its planted bugs.
 
 use std::collections::BTreeSet;
 
@@ -69,21 +69,9 @@ fn seeds_detect_each_planted_bug() {
     }
 }
 
-const LATE_ERROR_SEED: u64 = 792;
-
-/// An expected failure: see `journal/bugs/late-read-errors-in-repeated-isolation.md`.
-#[test]
-fn known_bug_reads_fail_late_in_repeated_isolation() {
-    let mut workload = Workload::draw(LATE_ERROR_SEED);
-    let failure = run_workload(LATE_ERROR_SEED, workload.clone(), None).failure;
-    assert_eq!(failure.map(|failure| failure.check), Some(Deadline));
-    workload.limits.read_timeout = std::time::Duration::from_millis(3200);
-    expect_success(LATE_ERROR_SEED, &run_workload(LATE_ERROR_SEED, workload, None));
-}
-
 #[test]
 fn pipelines_stay_within_small_client_buffers() {
-    for seed in [150].into_iter().chain(0..MAX_SEED_COUNT).filter(|seed| *seed != LATE_ERROR_SEED) {
+    for seed in 0..MAX_SEED_COUNT {
         let workload = Workload::draw(seed);
         if workload.parameters.node.server.client_buffer_bytes <= 2 << 20 {
             expect_success(seed, &run_workload(seed, workload, None));

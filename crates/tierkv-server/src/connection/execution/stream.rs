@@ -259,7 +259,7 @@ impl Stream {
             |arrival| RequestBatch::new(&server.config, now, arrival, backlog, ticket);
         let (mut reads, mut writes) = (create_batch(Arrival::at(receive_time)), None);
         let (mut step, mut credit_bytes) = (Step::new(now, replies), header.credit_bytes as usize);
-        let (mut has_read, mut has_dependent_read) = (false, false);
+        let (mut has_read, mut has_dependent_read, mut has_late_read) = (false, false, false);
         let mut descriptors = std::mem::take(&mut self.descriptors);
         let mut remaining = &descriptors.get_bytes()[..descriptor_bytes];
         while !remaining.is_empty() {
@@ -303,6 +303,7 @@ impl Stream {
             } else if refusal.is_none() && command.access.needs_credit() {
                 credit_bytes = credit_bytes.saturating_sub(self.last_reply_bytes);
                 has_read |= command.access == Access::PlainRead;
+                has_late_read |= command.load_timeout_us.is_some();
                 has_dependent_read |= command.predecessor.is_some();
             }
             self.record_start(origin, index, &command, refusal);
@@ -324,6 +325,10 @@ impl Stream {
             // A write may follow a dependent read, which then cannot be repeated.
             if !has_dependent_read {
                 replies.limit_loaded_replies(credit_bytes);
+            }
+            // The later reads may have more time left (F7).
+            if has_late_read {
+                replies.release_eagerly();
             }
         }
         started_bytes > 0 || descriptor_bytes == 0

@@ -37,7 +37,6 @@ pub(super) struct NodeEnvironment<'a> {
     pub gate: &'a mut WriteGate,
     pub arrivals: &'a ArrivalTracker,
     pub now: Instant,
-    pub progress_time: Instant,
     pub credit_limits: CreditLimits,
     /// By namespace.
     pub cached_links: &'a mut [Option<CachedLink>],
@@ -82,11 +81,6 @@ impl Environment<Part> for NodeEnvironment<'_> {
     #[inline]
     fn get_time(&self) -> Instant {
         self.now
-    }
-
-    #[inline]
-    fn get_progress_time(&self) -> Instant {
-        self.progress_time
     }
 
     #[inline]

@@ -21,7 +21,7 @@ use crate::link::{
     BatchHeader, ClockOffset, ForwardedCommand, ForwardedWrite, Link, LinkEvent, LinkVersion,
     Mailbox, ResponseSink,
 };
-use crate::pipeline::{Access, Batch, Command, CommandNumber, Pipeline, Refusal};
+use crate::pipeline::{Batch, Command, CommandNumber, Pipeline};
 use crate::server::Server;
 
 /// While the client buffers are nearly empty, this many batches of a node share a quarter of them as extra
@@ -190,15 +190,8 @@ fn describe_command(
     now: Instant,
 ) -> ForwardedCommand {
     let part = &command.payload;
-    let get_timeout_us = |deadline: Instant| (deadline - now).as_micros() as u64;
-    let mut load_deadline = part.load_deadline;
-    if command.access == Access::PlainRead && command.has_waited(now) {
-        let read_timeout = server.config.read_timeout.get();
-        let deadline = Some(pipeline.get_read_deadline(number, read_timeout));
-        load_deadline = load_deadline
-            .filter(|_| !matches!(command.refusal, Some(Refusal::NoCredit { .. })))
-            .or(deadline.filter(|time| *time < now + read_timeout));
-    }
+    let (client_timeout, load_timeout) =
+        pipeline.get_owner_timeouts(command, server.config.read_timeout.get(), now);
     ForwardedCommand {
         number,
         slot: command.slot,
@@ -208,9 +201,8 @@ fn describe_command(
         is_resp3: part.is_resp3,
         drop_erased_writes: part.drop_erased_writes,
         predecessor: command.predecessor,
-        read_timeout_us: (command.get_client_timeout())
-            .map(|timeout| get_timeout_us(pipeline.get_start_time(number) + timeout)),
-        load_timeout_us: load_deadline.map(get_timeout_us),
+        read_timeout_us: client_timeout.map(|timeout| timeout.as_micros() as u64),
+        load_timeout_us: load_timeout.map(|timeout| timeout.as_micros() as u64),
         watch: part.watch.as_ref().map(|watch| (watch.0.id, watch.1)),
         write: part.write.as_ref().map(|write| {
             let mut arrival = write.arrival;

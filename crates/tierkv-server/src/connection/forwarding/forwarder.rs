@@ -20,7 +20,7 @@ use crate::connection::arrivals::{Arrival, ArrivalTracker};
 use crate::connection::limits::Limits;
 use crate::connection::reply_gate::LARGE_REPLY_BYTES;
 use crate::connection::{AdmissionResult, ReplyQueue, WriteGate};
-use crate::pipeline::{Command, CreditLimits, Pipeline};
+use crate::pipeline::{Access, Command, CreditLimits, Pipeline, Release};
 use crate::worker::Worker;
 
 /// A connection admits no command while requests of this size have not started on their owners. So an
@@ -53,8 +53,6 @@ pub(crate) struct Part {
     pub drop_erased_writes: bool,
     /// It does not count against [`ACCEPTANCE_WINDOW_BYTES`].
     pub is_accepted: bool,
-    /// Present if the wait for admission has shortened `read_timeout`.
-    pub load_deadline: Option<Instant>,
     pub write: Option<Box<WriteState>>,
     /// With the number of its earlier `WATCH` commands.
     pub watch: Option<Box<(Arc<RemoteWatch>, u32)>>,
@@ -91,12 +89,11 @@ pub(crate) struct Forwarder {
     pub(super) heap_bytes: usize,
     pub(super) unaccepted_bytes: usize,
     part_count: usize,
-    /// See `Environment::get_progress_time`.
-    pub(super) progress_time: Instant,
+    /// That of the first command that was unanswered at the latest [`Self::record_release`].
+    first_sequence: u64,
     pub requests: RequestLog,
     timer: Option<Pin<Box<Sleep>>>,
     was_checking_close: bool,
-    had_unsent_bytes: bool,
 }
 
 impl Forwarder {
@@ -110,11 +107,10 @@ impl Forwarder {
             heap_bytes: 0,
             unaccepted_bytes: 0,
             part_count: 0,
-            progress_time: Instant::now(),
+            first_sequence: 0,
             requests: RequestLog::default(),
             timer: None,
             was_checking_close: false,
-            had_unsent_bytes: false,
         }
     }
 
@@ -184,19 +180,27 @@ impl Forwarder {
     /// Forgets the commands whose replies have left `replies`, and takes back those that started in place
     /// and have lost their namespace. Returns whether a further poll may make progress.
     #[inline]
-    pub(in crate::connection) fn record_release(&mut self, replies: &mut ReplyQueue) -> bool {
+    pub(in crate::connection) fn record_release(
+        &mut self,
+        replies: &mut ReplyQueue,
+        worker: &Worker,
+    ) -> bool {
         let (first_sequence, recalled) =
             (replies.get_first_sequence(), replies.recall_redirected());
-        if recalled.is_empty()
-            && self.pipeline.get_first_payload().is_none_or(|part| part.sequence >= first_sequence)
-        {
+        let old_sequence = std::mem::replace(&mut self.first_sequence, first_sequence);
+        if recalled.is_empty() && old_sequence == first_sequence {
             return false;
         }
+        let starts_with_read = self.pipeline.get_first_command().is_some_and(|command| {
+            command.payload.sequence == old_sequence && command.access == Access::PlainRead
+        });
         let now = Instant::now();
-        if !replies.has_released_failure {
-            self.progress_time = now;
-        }
-        self.pipeline.remove_answered(now, |part| {
+        let release = Release {
+            time: now,
+            starts_with_other_command: old_sequence < first_sequence && !starts_with_read,
+            has_failure: std::mem::take(&mut replies.has_released_failure),
+        };
+        self.pipeline.remove_answered(release, worker.server.config.read_timeout.get(), |part| {
             let is_answered = part.sequence < first_sequence;
             if is_answered {
                 self.heap_bytes -= part.get_size_bytes();
@@ -216,6 +220,12 @@ impl Forwarder {
         true
     }
 
+    /// Call it after each attempt to send replies to the client.
+    #[inline]
+    pub(in crate::connection) fn record_output(&mut self, has_unsent_bytes: bool) {
+        self.pipeline.record_output(has_unsent_bytes, Instant::now);
+    }
+
     /// Returns whether anything happened. After an error, the connection must close without a reply.
     #[inline]
     pub(in crate::connection) fn poll_commands(
@@ -230,9 +240,7 @@ impl Forwarder {
         if std::mem::replace(&mut self.was_checking_close, state.gate.needs_close_check()) {
             self.pipeline.request_pass();
         }
-        if state.unsent_bytes > 0 || std::mem::take(&mut self.had_unsent_bytes) {
-            (self.progress_time, self.had_unsent_bytes) = (now, state.unsent_bytes > 0);
-        }
+        self.pipeline.record_output(state.unsent_bytes > 0, || now);
         let (mut used_links, worker) = (UsedLinks::new(), state.worker);
         self.pipeline.dispatch_commands(&mut NodeEnvironment {
             worker,
@@ -240,7 +248,6 @@ impl Forwarder {
             gate: state.gate,
             arrivals: state.arrivals,
             now,
-            progress_time: self.progress_time,
             cached_links: &mut worker.cached_links.lock(),
             routes: None,
             expired_slot: None,

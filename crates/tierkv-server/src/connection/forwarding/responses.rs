@@ -115,7 +115,7 @@ impl Forwarder {
                 Outcome::Completed(range)
                     if self.pipeline.try_finish_command(number, true, now) =>
                 {
-                    self.deliver_reply(number, body, &mut body_key, range, state, now)
+                    self.deliver_reply(number, body, &mut body_key, range, state)
                 }
                 Outcome::Failed(failure)
                     if self.pipeline.try_finish_command(number, failure.may_apply(), now) =>
@@ -152,20 +152,12 @@ impl Forwarder {
         body_key: &mut Option<u32>,
         range: Range<usize>,
         state: &mut ConnectionState<'_>,
-        now: Instant,
     ) {
         match *self.set_accepted(number, true) {
             Part { sequence, index: None, .. } => {
                 state.replies.receive_reply(sequence, body, body_key, range)
             }
-            Part { sequence, .. } => {
-                if sequence == state.replies.get_first_sequence()
-                    && !state.replies.has_released_failure
-                {
-                    self.progress_time = now;
-                }
-                self.finish_split_part(number, Ok(&body[range]), state)
-            }
+            _ => self.finish_split_part(number, Ok(&body[range]), state),
         }
     }
 
@@ -179,6 +171,7 @@ impl Forwarder {
         state: &ConnectionState<'_>,
         now: Instant,
     ) {
+        self.pipeline.record_batch_end(&self.flights.running[key].batch);
         let Some(error) = error else { return drop(self.flights.running.remove(key)) };
         let (server, mut writes, mut arrival_time) = (&state.worker.server, BTreeMap::new(), now);
         for number in self.pipeline.close_batch(&self.flights.running[key].batch) {

@@ -13,10 +13,9 @@ pub(super) struct Batch {
     /// The sequence number after its last entry.
     pub end_sequence: u64,
     pub start_time: Instant,
-    /// Counts its confirmation and its reads that load a row, so that its replies leave in one send.
-    unfinished_count: usize,
-    /// The same for its forwarded reads.
-    fetch_count: usize,
+    is_confirming: bool,
+    /// Counts its reads that are forwarded or load a row, so that its replies leave in one send.
+    read_count: usize,
     /// Bounds the replies of its loads, if an entry node can repeat them.
     credit_bytes: Option<usize>,
     has_loaded_reply: bool,
@@ -38,10 +37,9 @@ impl Batch {
 #[derive(Default)]
 pub(super) struct Batches {
     batches: VecDeque<Batch>,
-    /// The reads of the open batch that load a row.
-    load_count: usize,
-    fetch_count: usize,
-    /// The replies below this sequence number wait for no later forwarded read.
+    /// That of the open batch.
+    read_count: usize,
+    /// The replies below this sequence number wait for no later read.
     pub eager_end_sequence: u64,
     /// The open batch has a read for which its other replies do not wait.
     pub has_separate_read: bool,
@@ -54,10 +52,10 @@ impl Batches {
         self.batches.back().map(|batch| batch.end_sequence)
     }
 
-    /// Makes the open batch wait for one more [`Self::finish_load`].
+    /// Makes the open batch wait for one more [`Self::finish_read`].
     #[inline]
-    pub fn add_load(&mut self) {
-        self.load_count += 1;
+    pub fn add_read(&mut self) {
+        self.read_count += 1;
     }
 
     /// Closes the open batch, and returns whether it has a read that waits.
@@ -68,19 +66,17 @@ impl Batches {
         start_time: Instant,
         is_confirming: bool,
     ) -> bool {
-        let unfinished_count = std::mem::take(&mut self.load_count) + usize::from(is_confirming);
-        let (fetch_count, failed_confirmations) =
-            (std::mem::take(&mut self.fetch_count), Vec::new());
+        let (read_count, failed_confirmations) = (std::mem::take(&mut self.read_count), Vec::new());
         self.batches.push_back(Batch {
             end_sequence,
             start_time,
-            unfinished_count,
-            fetch_count,
+            is_confirming,
+            read_count,
             credit_bytes: None,
             has_loaded_reply: false,
             failed_confirmations,
         });
-        std::mem::take(&mut self.has_separate_read) || unfinished_count + fetch_count > 0
+        std::mem::take(&mut self.has_separate_read) || is_confirming || read_count > 0
     }
 
     #[inline]
@@ -90,18 +86,8 @@ impl Batches {
     }
 
     #[inline]
-    pub fn finish_load(&mut self, sequence: u64) {
-        self.find_batch(sequence).unfinished_count -= 1;
-    }
-
-    #[inline]
-    pub fn add_fetch(&mut self) {
-        self.fetch_count += 1;
-    }
-
-    #[inline]
-    pub fn finish_fetch(&mut self, sequence: u64) {
-        self.find_batch(sequence).fetch_count -= 1;
+    pub fn finish_read(&mut self, sequence: u64) {
+        self.find_batch(sequence).read_count -= 1;
     }
 
     /// Sets the credit of the last closed batch.
@@ -129,23 +115,23 @@ impl Batches {
     #[inline]
     pub fn finish_confirmation(&mut self, sequence: u64, failures: FailedConfirmations) {
         let batch = self.find_batch(sequence);
-        batch.unfinished_count -= 1;
+        batch.is_confirming = false;
         batch.failed_confirmations = failures;
     }
 
-    /// Returns the oldest batch, if its confirmation and its loads have ended.
+    /// Returns the oldest batch, if its confirmation and its reads have ended.
     #[inline]
     pub fn get_finished(&self) -> Option<&Batch> {
         self.batches.front().filter(|batch| {
-            batch.unfinished_count == 0
-                && (batch.fetch_count == 0 || batch.end_sequence <= self.eager_end_sequence)
+            !batch.is_confirming
+                && (batch.read_count == 0 || batch.end_sequence <= self.eager_end_sequence)
         })
     }
 
-    /// Returns the batch of `sequence`, if its confirmation and its loads have ended.
+    /// Returns the batch of `sequence`, if its confirmation has ended.
     pub fn find_finished(&self, sequence: u64) -> Option<&Batch> {
         let index = self.batches.partition_point(|batch| batch.end_sequence <= sequence);
-        self.batches.get(index).filter(|batch| batch.unfinished_count == 0)
+        self.batches.get(index).filter(|batch| !batch.is_confirming)
     }
 
     #[inline]

@@ -28,7 +28,7 @@ impl ReplyQueue {
     ) -> u64 {
         let is_fetch = is_read && !is_behind_write;
         if is_fetch {
-            self.batches.add_fetch();
+            self.batches.add_read();
             self.operations.add_cost(FETCH_COST);
         }
         self.batches.has_separate_read |= is_read;
@@ -72,7 +72,7 @@ impl ReplyQueue {
     #[inline]
     fn finish_fetch(&mut self, sequence: u64, condition: ReleaseCondition) {
         if condition == (ReleaseCondition::Forwarded { is_fetch: true }) {
-            self.batches.finish_fetch(sequence);
+            self.batches.finish_read(sequence);
             self.operations.subtract_cost(FETCH_COST);
         }
     }

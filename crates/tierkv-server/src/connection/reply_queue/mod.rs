@@ -75,7 +75,7 @@ pub(crate) struct ReplyQueue {
     /// The sequence number after the latest `INDETERMINATE` and the failures that directly follow it.
     failure_end_sequence: Option<u64>,
     write_reply_time: Option<Instant>,
-    /// The latest group of released replies included a failure.
+    /// A transient failure has been released since the forwarder last took this flag.
     pub(super) has_released_failure: bool,
 }
 
@@ -201,7 +201,7 @@ impl ReplyQueue {
     pub fn push_load(&mut self, label: CommandLabel, guard: &NamespaceGuard, read: LoadingRead) {
         let condition = ReleaseCondition::Loaded(self.confirmation_waits.join_confirmation(guard));
         let sequence = self.push_running(label, condition, read.get_cost());
-        self.batches.add_load();
+        self.batches.add_read();
         self.row_loads.add_read(sequence, read);
     }
 
@@ -247,7 +247,7 @@ impl ReplyQueue {
     ) {
         let sequence = self.push_running(label, condition, cost);
         if is_loading_read(condition, cost) {
-            self.batches.add_load();
+            self.batches.add_read();
         }
         let completion = operation.map(move |result| Completion::Reply { sequence, cost, result });
         self.operations.add_operation(completion);
@@ -477,7 +477,7 @@ impl ReplyQueue {
                     self.writes.finish_write(sequence, slot, may_apply);
                 }
                 if is_loading_read(entry.condition, cost) {
-                    self.batches.finish_load(sequence);
+                    self.batches.finish_read(sequence);
                 }
             }
             Completion::Confirmations { sequence, failures } => {

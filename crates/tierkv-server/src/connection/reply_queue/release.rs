@@ -43,7 +43,6 @@ impl ReplyQueue {
         {
             return false;
         }
-        self.has_released_failure = false;
         let mut recorder = LatencyRecorder::new(worker, client);
         recorder.write_reply_time = self.write_reply_time;
         while let Some(batch) = self.batches.get_finished() {
@@ -101,7 +100,7 @@ impl ReplyQueue {
         let failure =
             failure.map(|failure| self.redirect_filter.filter_failure(sequence, label, failure));
         failure.iter().for_each(|failure| recorder.record_failure(failure));
-        self.has_released_failure |= failure.is_some();
+        self.has_released_failure |= failure.as_ref().is_some_and(Failure::is_transient);
         let is_indeterminate = failure.as_ref().is_some_and(Failure::may_apply);
         if is_indeterminate {
             self.last_indeterminate_sequence = Some(sequence);

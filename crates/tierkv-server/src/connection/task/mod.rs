@@ -143,6 +143,9 @@ impl<T: Transport> Connection<T> {
             let has_write = self.session.write_gate.has_unanswered_write(&self.session.replies);
             has_progress |= self.release_replies();
             has_progress |= !self.try_withhold_output(has_write) && self.poll_output(context);
+            if let Some(proxy) = &mut self.session.proxy {
+                proxy.forwarder.record_output(self.output.has_unsent_bytes());
+            }
             if has_progress {
                 continue;
             }
@@ -296,7 +299,7 @@ impl<T: Transport> Connection<T> {
         let mut has_progress =
             replies.release_replies(self.output.get_queue(), worker, client, record_redirect);
         if let Some(proxy) = proxy {
-            has_progress |= proxy.forwarder.record_release(replies);
+            has_progress |= proxy.forwarder.record_release(replies, worker);
             self.runner.whole_step_token.take_if(|_| has_progress || replies.is_empty());
             router.release_closed_guards(replies.get_first_sequence()..replies.get_next_sequence());
         }

@@ -6,7 +6,8 @@ use tierkv_format::{Position, SLOT_COUNT};
 
 use super::split::Parts;
 use crate::connection::{
-    AdmissionResult, Merge, Part, Rejection, RemoteWatch, Request, WriteKind, WriteState,
+    AdmissionResult, Merge, Part, Rejection, RemoteWatch, Request, RequestBatch, WriteKind,
+    WriteState,
 };
 use crate::handlers::write::reject_write;
 use crate::handlers::{Flow, HandlerResult, Session, Wait};
@@ -46,7 +47,7 @@ impl Session {
         let is_local =
             self.router.find_served_epoch(slot, forward.access == Access::PlainRead).is_some()
                 && !(self.reply_gate.is_output_full && forward.access.needs_credit())
-                && self.get_proxy().forwarder.get_pipeline().may_run_in_place(slot);
+                && self.may_run_in_place(request.batch, slot, forward.access);
         let (is_started, inherited) =
             match if is_local { run(self)? } else { Flow::Blocked(Wait::Route) } {
                 // Otherwise it has failed for good.
@@ -63,6 +64,14 @@ impl Session {
         command.payload.is_accepted = is_started;
         self.get_proxy().forwarder.add_command(command);
         Ok(Flow::Started)
+    }
+
+    #[inline]
+    fn may_run_in_place(&mut self, batch: &RequestBatch, slot: u16, access: Access) -> bool {
+        let pipeline = self.get_proxy().forwarder.get_pipeline();
+        pipeline.may_run_in_place(slot)
+            && !(access == Access::PlainRead
+                && pipeline.is_admission_late(batch.get_input_time(), batch.start_time))
     }
 
     /// Returns `None` if the client buffers have room for the parts of a command with `key_count` keys.
@@ -132,7 +141,6 @@ impl Session {
     ) -> Command<Part> {
         let (batch, access) = (request.batch, forward.access);
         let is_expiry = forward.write_target.is_some_and(|(_, kind)| kind == WriteKind::Expiry);
-        let backlog_time = batch.backlog.get_start_time();
         let proxy = self.proxy.as_mut().expect("the session belongs to a forwarding port");
         let part = Part {
             sequence: self.replies.get_next_sequence() - 1,
@@ -141,10 +149,6 @@ impl Session {
             is_resp3: self.protocol == tierkv_commands::Protocol::Resp3,
             drop_erased_writes: self.user.as_ref().is_some_and(|user| user.drop_erased_writes),
             is_accepted: false,
-            load_deadline: backlog_time.filter(|_| !access.is_write()).and_then(|_| {
-                let read_timeout = self.worker.server.config.read_timeout.get();
-                batch.backlog.get_load_deadline(read_timeout, self.replies.last_load_failure)
-            }),
             write: (access.is_write()).then(|| {
                 Box::new(WriteState {
                     arrival: batch.arrival,
@@ -155,13 +159,8 @@ impl Session {
             }),
             watch: forward.watch.clone().map(Box::new),
         };
-        let start_time = if access.is_write() {
-            batch.start_time
-        } else {
-            self.router.get_read_start_time(batch)
-        };
-        let mut command = Command::new(slot, access, start_time, part);
-        command.backlog_time = backlog_time.unwrap_or(start_time);
+        let mut command =
+            Command::new(slot, access, batch.get_input_time(), batch.start_time, part);
         command.client_timeout_us =
             (self.router.read_timeout.filter(|_| access == Access::PlainRead))
                 .map(|timeout| timeout.as_micros().try_into().unwrap_or(u32::MAX));

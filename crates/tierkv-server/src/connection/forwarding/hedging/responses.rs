@@ -84,7 +84,7 @@ impl Forwarder {
                     _ if !is_usable || !self.pipeline.is_unfinished(number) => {}
                     Some(Outcome::Completed(range)) => {
                         self.pipeline.finish_hedged_read(number);
-                        self.deliver_reply(number, body, &mut body_key, range, state, now);
+                        self.deliver_reply(number, body, &mut body_key, range, state);
                         won_count += 1;
                     }
                     outcome => {

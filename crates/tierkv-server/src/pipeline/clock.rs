@@ -1,0 +1,83 @@
+//! The time from which the timeouts of a connection's commands run (F7).
+//!
+//! A command counts from its arrival, or from the *origin* if that is later. Only a wait that the client
+//! has caused moves the origin. See `journal/read-deadlines.md`.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// Output that is unread for a shorter time is in transit, and delays nothing.
+const MIN_READER_PAUSE: Duration = Duration::from_millis(100);
+/// After a failure, only a slow reader moves the origin until this many times `read_timeout` after the
+/// start of that command. A command that had no time left so prolongs nothing.
+const FAILURE_RETENTION_FACTOR: u32 = 3;
+
+/// Consecutive replies that have left together.
+pub(crate) struct Release {
+    pub time: Instant,
+    /// The connection had waited for a command other than a plain read, such as a write.
+    pub starts_with_other_command: bool,
+    /// One of the replies reports a timeout or an overload.
+    pub has_failure: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Clock {
+    origin: Option<Instant>,
+    /// The end of the latest wait for the client, or for a command other than a plain read.
+    resume_time: Option<Instant>,
+    /// The latest start time of a command that has failed.
+    failed_start_time: Option<Instant>,
+    /// Since when the client has had replies to read.
+    unread_since: Option<Instant>,
+}
+
+impl Clock {
+    #[inline]
+    pub fn get_start_time(&self, arrival_time: Instant) -> Instant {
+        self.origin.map_or(arrival_time, |origin| origin.max(arrival_time))
+    }
+
+    /// Returns the time from which the short timeouts of an attempt run. No failure stops that time.
+    #[inline]
+    pub fn get_attempt_time(&self, admission_time: Instant) -> Instant {
+        self.resume_time.map_or(admission_time, |time| time.max(admission_time))
+    }
+
+    /// Call it before each use of the clock, and after each attempt to send replies.
+    #[inline]
+    pub fn record_output(&mut self, has_unread_replies: bool, get_time: impl FnOnce() -> Instant) {
+        if has_unread_replies || self.unread_since.is_some() {
+            let now = get_time();
+            let pause_start_time = self.unread_since.unwrap_or(now);
+            if now >= pause_start_time + MIN_READER_PAUSE {
+                (self.origin, self.resume_time) = (Some(now), Some(now));
+            }
+            self.unread_since = has_unread_replies.then_some(pause_start_time);
+        }
+    }
+
+    /// `command_times` has the start time of the first command of `release` and the admission time of its
+    /// last one, unless none was in the pipeline. So a window shares its time only with the previous one.
+    #[inline]
+    pub fn record_release(
+        &mut self,
+        release: &Release,
+        command_times: Option<(Instant, Instant)>,
+        read_timeout: Duration,
+    ) {
+        let (start_time, admission_time) = command_times.unzip();
+        if release.starts_with_other_command {
+            self.resume_time = Some(release.time);
+        }
+        if release.has_failure {
+            self.failed_start_time = self.failed_start_time.max(start_time);
+        }
+        let get_retention = || FAILURE_RETENTION_FACTOR * read_timeout;
+        if self.failed_start_time.is_none_or(|time| release.time >= time + get_retention()) {
+            let is_renewed = release.starts_with_other_command && !release.has_failure;
+            self.origin = self.origin.max(admission_time).max(is_renewed.then_some(release.time));
+        }
+    }
+}

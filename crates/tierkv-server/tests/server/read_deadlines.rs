@@ -1,0 +1,163 @@
+//! On the endpoint, a read ends within 2 s of its arrival, unless its client causes the wait (F7).
+
+use std::time::Duration;
+
+use tierkv_server::Port;
+use tierkv_store::{Fault, FaultRule, Method};
+use tokio::io::AsyncWriteExt;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::client::{Client, encode_commands};
+use crate::harness::{Deployment, Node};
+use crate::pipelines::create_cold_deployment;
+use crate::proxy_deadlines::{interrupt_namespace, start_distant_nodes};
+
+/// Leaves a busy machine 100 ms of the promised 2 s.
+const READ_LIMIT: Duration = Duration::from_millis(1900);
+const COLD_ROW_COUNT: usize = 8;
+
+/// Without standbys, no replica answers in place of an owner.
+async fn start_cold_nodes() -> (Deployment, [Node; 3]) {
+    let deployment = Deployment { has_standbys: false, ..create_cold_deployment() };
+    let nodes = start_distant_nodes(&deployment, 1).await;
+    for node in &nodes {
+        let (tag, mut client) = (node.find_owned_key(), node.connect());
+        let create_write = |index| format!("SETRANGE {tag}cold{index} 100000 x");
+        client.run_pipeline(&Vec::from_iter((0..COLD_ROW_COUNT).map(create_write))).await;
+    }
+    sleep(Duration::from_secs(5)).await;
+    (deployment, nodes)
+}
+
+fn create_table_fault(fault: Fault) -> FaultRule {
+    FaultRule::new(fault).with_key("/table/").with_method(Method::Get)
+}
+
+/// Sends `fetch` at each multiple of `interval` for `duration`, without waiting for replies. Returns the
+/// replies to each fetch, and their latency from its intended send time.
+async fn run_open_loop(
+    node: &Node,
+    fetch: &[String],
+    interval: Duration,
+    duration: Duration,
+) -> Vec<(Vec<String>, Duration)> {
+    let (client_stream, server_stream) = tokio::io::duplex(4 << 20);
+    node.serve_stream(Port::Proxy, server_stream);
+    let (reader, mut writer) = tokio::io::split(client_stream);
+    let mut client = Client::new(tokio::io::join(reader, tokio::io::sink()));
+    let (start_time, request) = (Instant::now(), encode_commands(fetch));
+    let send_times =
+        (0..duration.div_duration_f64(interval) as u32).map(|index| start_time + index * interval);
+    let send = async {
+        for time in send_times.clone() {
+            sleep_until(time).await;
+            writer.write_all(&request).await.unwrap();
+        }
+    };
+    let receive = async {
+        let mut results = Vec::new();
+        for time in send_times.clone() {
+            results.push((client.receive_replies(fetch.len()).await, time.elapsed()));
+        }
+        results
+    };
+    tokio::join!(send, receive).1
+}
+
+/// As in a cold start, reads first wait for a takeover, and then for loads. The higher rate exceeds the
+/// window of 512 reads.
+#[tokio::test(start_paused = true)]
+async fn reads_that_wait_for_an_owner_and_then_for_the_store_fail_in_time() {
+    for (interval_ms, outage_ms) in [(50, 1000), (50, 3000), (2, 1000), (2, 3000)] {
+        let (deployment, [entry, owner, _other]) = start_cold_nodes().await;
+        let (tag, local_tag) = (owner.find_owned_key(), entry.find_owned_key());
+        let fetch = [
+            format!("STRLEN {tag}cold0"),
+            format!("STRLEN {local_tag}cold0"),
+            format!("GET {local_tag}absent"),
+        ];
+        deployment.backend.set_faults([create_table_fault(Fault::Timeout)]);
+        let (interval, duration) = (Duration::from_millis(interval_ms), Duration::from_secs(10));
+        let ((), results) = tokio::join!(
+            biased;
+            interrupt_namespace(&owner, &tag, Duration::from_millis(outage_ms)),
+            run_open_loop(&entry, &fetch, interval, duration)
+        );
+        for (index, (replies, latency)) in results.iter().enumerate() {
+            let context = format!("fetch {index}, {interval:?} apart, outage of {outage_ms} ms");
+            assert!(*latency <= READ_LIMIT, "{latency:?}: {context}");
+            assert!(replies[..2].iter().all(|reply| reply.starts_with("-UNAVAILABLE")));
+            assert_eq!(replies[2], "$null", "{context}");
+        }
+    }
+}
+
+/// The link is closed after 1 s of silence, and the next one carries both reads in one batch.
+#[tokio::test(start_paused = true)]
+async fn cached_read_that_waited_for_a_link_does_not_wait_for_a_later_load() {
+    let (deployment, [entry, owner, _other]) = start_cold_nodes().await;
+    let (tag, mut client) = (owner.find_owned_key(), entry.connect_to_port(Port::Proxy));
+    assert_eq!(client.call(&format!("GET {tag}absent")).await, "$null");
+    deployment.backend.set_faults([create_table_fault(Fault::Timeout)]);
+    deployment.network.block_streams(entry.peer_address, owner.peer_address);
+    let start_time = Instant::now();
+    client.send(&[format!("GET {tag}absent")]).await;
+    sleep(Duration::from_millis(900)).await;
+    client.send(&[format!("STRLEN {tag}cold0")]).await;
+    sleep(Duration::from_millis(400)).await;
+    deployment.network.heal();
+    assert_eq!(client.receive().await, "$null");
+    assert!(start_time.elapsed() <= READ_LIMIT, "{:?}", start_time.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_of_a_slow_reader_succeed_after_a_failover() {
+    const READ_COUNT: usize = 300;
+    let (_deployment, [entry, owner, _other]) = start_cold_nodes().await;
+    let (tag, mut client) = (owner.find_owned_key(), entry.connect_to_port(Port::Proxy));
+    let create_read = |index| format!("GET {tag}cold{}", index % COLD_ROW_COUNT);
+    let reads = Vec::from_iter((0..READ_COUNT).map(create_read));
+    let outage = Duration::from_millis(800);
+    tokio::join!(biased; interrupt_namespace(&owner, &tag, outage), client.send(&reads));
+    sleep(Duration::from_secs(4)).await;
+    let replies = client.receive_replies(READ_COUNT).await;
+    assert_eq!(replies.iter().find(|reply| reply.starts_with('-')), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn cold_read_behind_a_write_that_waits_for_an_owner_gets_its_whole_timeout() {
+    let (_deployment, [entry, owner, _other]) = start_cold_nodes().await;
+    let (tag, mut client) = (owner.find_owned_key(), entry.connect_to_port(Port::Proxy));
+    let commands = [format!("SET {tag} 1"), format!("STRLEN {tag}cold0")];
+    let ((), replies) = tokio::join!(
+        biased;
+        interrupt_namespace(&owner, &tag, Duration::from_millis(1900)),
+        client.run_pipeline(&commands)
+    );
+    assert_eq!(replies, ["+OK", ":100001"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn pipeline_of_slow_loads_may_take_longer_than_one_read() {
+    const READ_COUNT: usize = 6000;
+    let (deployment, [entry, owner, _other]) = start_cold_nodes().await;
+    let slow_loads = create_table_fault(Fault::Latency(Duration::from_millis(500)));
+    deployment.backend.set_faults([slow_loads]);
+    let tags = [owner.find_owned_key(), entry.find_owned_key()];
+    let create_read = |index: usize| format!("STRLEN {}cold0", tags[index % 2]);
+    let (reads, start_time) = (Vec::from_iter((0..READ_COUNT).map(create_read)), Instant::now());
+    let replies = entry.connect_to_port(Port::Proxy).run_pipeline(&reads).await;
+    assert_eq!(replies.iter().find(|reply| *reply != ":100001"), None);
+    assert!(start_time.elapsed() > 2 * READ_LIMIT, "it took only {:?}", start_time.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_counts_from_the_arrival_of_its_last_byte() {
+    let (_deployment, [entry, owner, _other]) = start_cold_nodes().await;
+    let request = encode_commands(&[format!("STRLEN {}cold0", owner.find_owned_key())]);
+    let mut client = entry.connect_to_port(Port::Proxy);
+    client.send_bytes(&request[..10]).await;
+    sleep(Duration::from_secs(3)).await;
+    client.send_bytes(&request[10..]).await;
+    assert_eq!(client.receive().await, ":100001");
+}
