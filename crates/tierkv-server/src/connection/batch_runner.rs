@@ -129,6 +129,11 @@ impl BatchRunner {
         self.backlog = Backlog::default();
     }
 
+    /// Makes the buffered requests count as arrived now. Their user's rate limit has delayed them (F7).
+    pub fn renew_input_time(&mut self) {
+        self.backlog.input_time = Some(Instant::now());
+    }
+
     /// Drives the started commands, and frees their part of the windows. Returns whether any ended.
     #[inline]
     pub fn poll_waits(&mut self, context: &mut Context<'_>, session: &mut Session) -> bool {

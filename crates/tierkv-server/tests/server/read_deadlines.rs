@@ -7,6 +7,7 @@ use tierkv_store::{Fault, FaultRule, Method};
 use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::access_rules::{connect_as, load_users};
 use crate::client::{Client, encode_commands};
 use crate::harness::{Deployment, Node};
 use crate::pipelines::create_cold_deployment;
@@ -160,4 +161,21 @@ async fn read_counts_from_the_arrival_of_its_last_byte() {
     sleep(Duration::from_secs(3)).await;
     client.send_bytes(&request[10..]).await;
     assert_eq!(client.receive().await, ":100001");
+}
+
+#[tokio::test(start_paused = true)]
+async fn wait_for_the_rate_limit_does_not_shorten_a_load() {
+    let mut deployment = create_cold_deployment();
+    deployment.server_config.users =
+        load_users(&[("limited", "role = 'write'; max_commands_per_second = 100")]);
+    let [node] = deployment.start_nodes().await;
+    let mut writer = connect_as(&node, Port::Proxy, "limited").await;
+    let mut reader = connect_as(&node, Port::Proxy, "limited").await;
+    writer.call("SETRANGE cold 100000 x").await;
+    sleep(Duration::from_secs(5)).await;
+    writer.send(&["SET other 1"; 500]).await;
+    sleep(Duration::from_millis(10)).await;
+    let start_time = Instant::now();
+    assert_eq!(reader.call("STRLEN cold").await, ":100001");
+    assert!(start_time.elapsed() > READ_LIMIT, "it waited only {:?}", start_time.elapsed());
 }

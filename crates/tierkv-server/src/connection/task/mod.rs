@@ -136,7 +136,10 @@ impl<T: Transport> Connection<T> {
             has_progress |= self.poll_forwarded_commands(context)?;
             has_progress |= self.poll_client_checks(context);
             has_progress |= self.session.poll_script_fetch(context);
-            has_progress |= self.session.rate_credit.poll_wait(context);
+            if self.session.rate_credit.poll_wait(context) {
+                self.runner.renew_input_time();
+                has_progress = true;
+            }
             has_progress |= self.session.load_gate.poll_wait(context);
             has_progress |= self.session.reply_gate.poll_wait(context);
             has_progress |= self.runner.poll_waits(context, &mut self.session);
