@@ -5,13 +5,13 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{BufMut, Bytes};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use prost::Message;
 use tierkv_engine::{FeedEndpoint, FeedMessage, FeedPublisher, FeedQueue};
 use tierkv_runtime::{TaskClass, yield_if_due};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
@@ -51,29 +51,38 @@ async fn read_frame<M: Message + Default>(stream: &mut (impl AsyncRead + Unpin))
     if length > FeedQueue::MAX_MESSAGE_BYTES {
         return Err(io::Error::other(format!("a frame has {length} bytes")));
     }
-    let mut bytes = vec![0; length];
-    for chunk in bytes.chunks_mut(CHUNK_BYTES) {
-        stream.read_exact(chunk).await?;
-        yield_if_due(chunk.len()).await;
+    let mut bytes = Vec::with_capacity(length);
+    while bytes.len() < length {
+        let chunk_bytes = CHUNK_BYTES.min(length - bytes.len());
+        match stream.read_buf(&mut (&mut bytes).limit(chunk_bytes)).await? {
+            0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+            read_bytes => yield_if_due(read_bytes).await,
+        }
     }
     Ok(M::decode(Bytes::from(bytes))?)
 }
 
 /// Returns the length of the frame.
-async fn write_frame(
-    stream: &mut (impl AsyncWrite + Unpin),
-    message: impl Message,
-) -> io::Result<usize> {
+fn append_frame(frames: &mut Vec<u8>, message: impl Message) -> io::Result<usize> {
     let length = message.encoded_len();
-    let mut bytes = Vec::with_capacity(size_of::<u32>() + length);
-    bytes.extend((length as u32).to_be_bytes());
-    message.encode(&mut bytes)?;
-    drop(message);
-    for chunk in bytes.chunks(CHUNK_BYTES) {
+    frames.reserve(size_of::<u32>() + length);
+    frames.put_u32(length as u32);
+    message.encode(frames)?;
+    Ok(size_of::<u32>() + length)
+}
+
+/// Sends and clears `frames`.
+async fn send_frames(
+    stream: &mut (impl AsyncWrite + Unpin),
+    frames: &mut Vec<u8>,
+) -> io::Result<()> {
+    for chunk in frames.chunks(CHUNK_BYTES) {
         stream.write_all(chunk).await?;
         yield_if_due(chunk.len()).await;
     }
-    Ok(bytes.len())
+    frames.clear();
+    frames.shrink_to(2 * CHUNK_BYTES);
+    stream.flush().await
 }
 
 /// Connects `endpoint` to the other end of `stream`, until that fails.
@@ -82,23 +91,26 @@ pub(super) async fn exchange_messages(
     endpoint: &dyn FeedEndpoint,
     counters: &Counters,
 ) -> io::Result<Infallible> {
-    let (mut reader, writer) = tokio::io::split(stream);
+    let (mut reader, mut writer) = tokio::io::split(stream);
     let receive = async {
         loop {
             endpoint.handle_message(timeout(FRAME_TIMEOUT, read_frame(&mut reader)).await??);
         }
     };
     let send = async {
-        let (mut writer, queue) =
-            (BufWriter::with_capacity(CHUNK_BYTES, writer), endpoint.get_queue());
+        let (mut frames, queue) = (Vec::new(), endpoint.get_queue());
         loop {
             let is_idle = timeout(HEARTBEAT_INTERVAL, queue.wait_for_message()).await.is_err();
             let mut heartbeat = is_idle.then(FeedMessage::default);
             while let Some(message) = heartbeat.take().or_else(|| queue.take_message()) {
-                let length = timeout(FRAME_TIMEOUT, write_frame(&mut writer, message)).await??;
+                let length = append_frame(&mut frames, message)?;
                 counters.feed_sent_bytes_total.inc_by(length as u64);
+                if frames.len() >= CHUNK_BYTES {
+                    timeout(FRAME_TIMEOUT, send_frames(&mut writer, &mut frames)).await??;
+                }
+                yield_if_due(length).await;
             }
-            timeout(FRAME_TIMEOUT, writer.flush()).await??;
+            timeout(FRAME_TIMEOUT, send_frames(&mut writer, &mut frames)).await??;
             sleep(SEND_INTERVAL).await;
         }
     };
@@ -124,8 +136,9 @@ pub(super) async fn connect_to_owner(
         let mut stream = connector.connect(peer.address.ip().into(), stream).await?;
         let hello =
             Hello { sender: support.get_identity(), recipient_process_id: owner.process_id };
-        write_frame(&mut stream, hello).await?;
-        stream.flush().await?;
+        let mut frames = Vec::new();
+        append_frame(&mut frames, hello)?;
+        send_frames(&mut stream, &mut frames).await?;
         Ok(Box::new(stream) as PeerStream)
     };
     timeout(HANDSHAKE_TIMEOUT, handshake).await?
@@ -175,5 +188,29 @@ pub(crate) async fn serve_feeds(
                 tracing::debug!(%error, "a standby's feed connection closed");
             }));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn frames_of_any_length_arrive_whole_and_a_truncated_one_is_an_error() {
+        let lengths = [0, 1, CHUNK_BYTES - 4, CHUNK_BYTES, 3 * CHUNK_BYTES + 1, 7];
+        let messages = lengths.map(|length| Vec::from_iter((0..length).map(|index| index as u8)));
+        let (mut frames, (mut writer, mut reader)) = (Vec::new(), tokio::io::duplex(10_000));
+        for message in messages.iter().chain(messages.last()) {
+            append_frame(&mut frames, message.clone()).unwrap();
+        }
+        frames.pop();
+        let send = async move { send_frames(&mut writer, &mut frames).await.unwrap() };
+        let receive = async {
+            for message in &messages {
+                assert_eq!(&read_frame::<Vec<u8>>(&mut reader).await.unwrap(), message);
+            }
+            read_frame::<Vec<u8>>(&mut reader).await.unwrap_err()
+        };
+        assert_eq!(tokio::join!(send, receive).1.kind(), io::ErrorKind::UnexpectedEof);
     }
 }
