@@ -79,6 +79,5 @@ On 40 nodes the rewrite gained nothing. The network namespace was shared, so the
 Its profile is flat, with 36% in the kernel and cold CPU caches throughout. Only fewer entry nodes helped. Those also owned namespaces; `entry_only` nodes and fewer entry threads were not measured.
 An idle node took 10.4 ms of CPU time a second in one run of 25 nodes, half of it for failure detection.
 
-**The direct port lost 45% of the capacity of 0.2.0, and no profile at that rate explains it yet.** At 270,000 operations/s it needs 11 to 16% more CPU time on seed 0, and 11 to 41% more on seed 2001.
-The feed and the replicas had 15% of one profile. The rest is probably [the wait for marked batches](waits-for-marked-batches.md), which grows with the loop's iterations and so ends the search early.
-A capacity search with `TIERKV_STANDBY_INTERVAL=0s` would separate those from the other changes since 0.2.0.
+The direct port lost 45% of the capacity of 0.2.0. At 270,000 operations/s it needs 11 to 16% more CPU time on seed 0, and 11 to 41% more on seed 2001.
+The first guess was the wait for marked batches, but [the main cause is the replicas' CPU time](direct-port-capacity.md).

@@ -14,7 +14,7 @@ After the votes, and after each slice of 75 µs, it waited behind all others, am
 |---|---|
 | Mark and publish 24 namespaces at a time | Not built: seven round trips in sequence for each commit, and the loop's share still stretches each |
 | A waiting read publishes its namespace | Not built: a second caller of the publication, which must agree with the stream's state |
-| Make all batches visible, and feed the replicas afterwards | Not built. It would halve the 0.8 ms, but a manifest could overtake a state on the feed |
+| Make all batches visible, and feed the replicas afterwards | [Added later](direct-port-capacity.md#changes). It halves the 0.8 ms |
 | **The stream's task precedes other control tasks, and does not yield while a batch is exposed** | Chosen. It delays every request of the loop by about 5 µs for each written namespace, ten times a second |
 
 `tierkv bench compare --seeds 1 --writes-per-read 0.35 --rate 270000 --duration 5s`, on a shared Intel Xeon machine; the last two rows ran alternately:
@@ -26,4 +26,4 @@ After the votes, and after each slice of 75 µs, it waited behind all others, am
 | **Terms, with both changes** | 4.3, 4.3, 3.0 | 130 |
 
 The two changes were not measured separately, and the last row also has [the other changes of the request path](endpoint-speed.md).
-What remains is the round, the wait for the loop's next turn, and the publication. It is the largest known part of the fetch p99.
+What remains is the round, the wait for the loop's next turn, and the publication. That lengthens the fetch p99 below capacity, but [does not limit the capacity](direct-port-capacity.md#scheduling-and-q3-no-gain).
