@@ -87,7 +87,7 @@ machine of its zone. Idle round trips took 1.8 to 3.1 ms within a zone, and were
 two cores, and up to 15% of the CPU time was stolen. One million hashes of 256 bytes fit in RAM; Zipf 0.8; 0.15 writes for each read.
 
 ```sh
-run() { benchmarks/fleet/compare_ports.py inventory.toml "$HOST" "$@"; }    # on every machine, after host.py start
+run() { benchmarks/fleet/compare_ports.py inventory.toml "$HOST" "$@"; }    # of 4bf5ca24; on every machine, after host.py start
 run start-valkey; run join-valkey; run load --run 1 --targets valkey cluster
 run measure --run 2 --at "$TIME" --read-rates 20000 60000                   # with --kill HOST for the loss of a node
 run report --run 2

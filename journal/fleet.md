@@ -17,9 +17,62 @@ The outage needs queues of 200 MB instead of 1 GB, and no p99 of 40 or 120 nodes
 
 Earlier, the test network's user-space tunnels limited 40 two-core machines to 120,000 reads/s. So a first test on a few machines asks how many packets and bytes a tunnel carries with 2, 4 and 8 cores, which sets the machines' size.
 
+### What the test network carries
+
+One Valkey server and one generator, on two machines. Each cell is the p50 and p99 in ms of one run of 3 s, and the cores of the generator's tunnel.
+
+| Load | 2 cores | 4 cores | 8 cores |
+|---|---|---|---|
+| 1,000 single reads/s | 3.6, 14; 0.16 | 1.8, 4.6; 0.09 | 1.5, 3.8; 0.12 |
+| 40,000 | 9.6, 38; 0.62 | 3.2, 20; 0.60 | 3.2, 32; 0.73 |
+| 80,000 | 48, 503; 0.63 | 11, 82; 0.84 | 16, 210; 0.97 |
+| 200,000 reads/s of 1 KiB, in fetches of 20 | 92, 899; 0.46 | 2.9, 29; 0.50 | 4.0, 15; 0.52 |
+| 400,000 | Timeouts | 102, 2,044; 0.82 | Timeouts |
+
+A tunnel has one thread, so more than four cores do not help. It carries about 40,000 requests or 200 MB a second. So every machine runs a generator, and the cold start, which has only one, uses rows of 256 bytes.
+
+### A first look, on noisy hosts
+
+`a0447538` on 40 machines of four cores, with four stand-ins. The hosts stole 0.5 to 0.7 cores from the mean machine, and up to 2.6 from the worst. No answer was wrong.
+
+| 400,000 reads/s | Rows | p99, ms | Server cores per node | Packets/s per machine |
+|---|---|---|---|---|
+| Valkey | 200 | 119, 606 | 0.18 | 8,400-8,800 |
+| Endpoint | 200 | 197, 737, and 2% failed | 0.59-0.65 | 16,100-17,500 |
+| Direct port | 200 | 631 | 0.42 | 15,500 |
+| Valkey | 20 | 532 | 0.26 | 21,500 |
+| Endpoint | 20 | 721, 1,344 | 0.74 | 24,300-25,700 |
+| Direct port | 20 | 3% failed | 0.55 | 27,800 |
+
+- **A slow network caused more packets.** A fetch of 200 rows cost 92 to 166 datagrams, where the cells predict about 25. Of the rows, 6 to 20% were hedged, and each group of hedges asks three witnesses.
+- **The kill of a zone** failed 13,915 of 24,000 fetches in 12 s. After 3.5 s, 91 of 156 namespaces had a new owner. Replicas refused 48% of the hedges, and the store's four links were full. [Zone loss](zone-loss.md) has the fixes.
+- The profile of a node was flat: 41% in the kernel, and no function of ours above 2.5%.
+- Threads of the lowest priority that keep the cores from halting lowered the worst steal to 1.1 cores, but left Valkey's p99 at 119 to 199 ms. They were dropped.
+
+Later runs started more machines than they needed, measured each one's steal for 10 s while idle, and kept the quietest.
+
+### The outage
+
+`238319ad` on 40 machines of two cores, with 16 stand-ins. It had never got through its last read: with 1,024 reads in flight, all of one slot, that was estimated at 48 minutes. With 32,768 it took 6.
+The drain, which had failed in 0.2.0, took 38 s. One condition failed, for two reasons: [81 evicted hot rows](bugs/hot-rows-evicted-before-outage.md), and [a slow node's moves](bugs/slow-node-moves-during-drain.md).
+The sweep that counted those rows added 240,000 reads to the scenario, after that condition had already failed.
+
+### Many small nodes
+
+`python3 -m benchmarks.cluster.many_nodes --nodes 50` runs one-thread nodes with three namespaces each. This is one run on 32 idle AMD EPYC cores; costs are per node.
+
+| Phase | Seconds | Datagrams | Store requests | CPU time, ms | Takeovers in all |
+|---|---|---|---|---|---|
+| Start | 2.6 | 332 | 171 | 159 | 150 |
+| Idle | 1 | 90 | 4 | 13 | 0 |
+| Kill | 1.1 | 151 | 15 | 20 | 3 |
+| Join | 1.9 | 226 | 34 | 41 | 5 |
+| A fifth of the nodes at a time lacks the store for 1.5 s | 20 | 1,823 | 109 | 302 | 6 |
+| Start of 1,000 nodes, which saturate the cores | **[Over 110](bugs/thousand-nodes-are-unstable.md)** | 9,922 | 762 | 2,580 | 3,496 |
+
 ## Version 0.2.0
 
-Issue 26 stays open: 1,000 nodes, S1's drain, S2 with prefix caps, failed writes in planned moves, and the one-copy kill.
+These stayed open: 1,000 nodes, S1's drain, S2 with prefix caps, failed writes in planned moves, and the one-copy kill.
 
 The kill and the return at 1,000 nodes were not measured, because no attempt reached a steady state:
 
@@ -35,6 +88,62 @@ write barrier took over 8 minutes at this size.
 
 Two runs on 40 machines were discarded. Restarting with smaller SSD caches, for one copy, left 6-18 store reads per 100 fetches before
 the kill. A script error lost the run at 170,000 reads/s.
+
+### Faults on the direct port
+
+Each figure is from one run, and no answer was wrong. Forty nodes in three zones serve 80,000 reads/s in fetches of 20 rows, and 12,000 writes/s. Without a fault, the fetch p99 is 47-52 ms,
+mostly the network's, and no read waits for the store. Recovery means a p99 within 1.5 times that, and at most 0.5 store reads per 100 fetches.
+
+| Event | Recovery, s | Store reads per 100 fetches, worst second | Failed fetches |
+|---|---|---|---|
+| A node is killed | 3 | 2.2 | 899 |
+| A node freezes | 6, when its requests time out | 5.1 | 842 |
+| A node is stopped half of the time | 5 | 1.0 | 0 |
+| 40 ms of delay | 7 | Under 0.3 | 0 |
+| 5% packet loss | 8, and one slow second at 11 | 1.0 | 0 |
+| A disk with 100 IOPS | 9 | 28 | 1,621 |
+| Only clients cannot reach a node | 17; it is ejected after 9 | 0.9 | 17,262 |
+| A zone is killed | 8 | 134 | 16,737 |
+| The zone returns | 9 | 0.8 | 0 |
+
+A node's failover takes about 1.6 s, and gives 12 nodes a thirteenth namespace. Their command rates rose by at most 10-12%.
+Afterwards each older connection gets `TRYAGAIN` for one write.
+
+In a [planned move](../docs/design/takeover.md#planned-moves), reads wait 3-10 ms on loopback, and at most 32 ms.
+
+| Other runs | Result |
+|---|---|
+| Rolling restart | No fetch failed. 121 writes failed, all at one CPU-starved generator. Fetches over 50 ms rose from 1.4% to 2-4% |
+| Growth from 3 to 40 nodes on 20 machines, 16,000 reads/s, with the fix in `12ff68e` | No fetch failed, and 0.8% took over 50 ms. 52 writes got `TRYAGAIN` |
+| A hot key, 250 ms more store latency, or 120,000 reads/s | No node was ejected. `112cd51` ejected one at 160,000 reads/s |
+| A kill with one cached copy | No valid measurement |
+
+### Scenarios of 0.2.0
+
+| Scenario | Machines | Result |
+|---|---|---|
+| S1: 20 minutes without the store, 60,000 writes/s, queues of 1 GB | 40 nodes on 20, store on 8 | **Failed**: some writes still timed out 120 s after the outage; the limit is 60 s. The outage's own conditions held: 48 million cached reads without an error, cold reads refused within 1.55 s, and memory growth of 912 MB. The final read was stopped after 5.5 million rows |
+| S2: cold start under 400,000 reads/s, one cap of 3,500 GETs/s | 40 | Passed; slowest read 1.84 s |
+| S2, 16 prefix groups of 220 GETs/s | 40 nodes on 20 | Passed; 1.97 s |
+| S2, a cap for each prefix | 40 nodes on 20 | **Failed**: 2.09 s during the takeovers; the limit is 2 s. The store machine's link, not the cap, limited reads |
+| S3: one hour of churn | 6 | Passed: 703 kills, 644,944 tables replaced, no garbage left |
+| S3, with kills at 20 chosen store requests | 1 | Passed: 1,718 kills, 619,726 tables |
+
+S2 used rows of 256 bytes, which one generator's link can carry.
+
+### Method of 0.2.0
+
+| Part | Setup |
+|---|---|
+| Nodes | Virtual machines with 2 AMD EPYC cores, 8 GiB and a virtual disk; 480 namespaces |
+| Other machines | Eight generators, and four stand-ins with `--latency s3` in a tmpfs |
+| Data | 10 million hashes of 1 KiB, of which 27% are read, with Zipf 0.8. RAM caches hold 2.5% of those, and SSD caches 2.5 times their size |
+| Network | User-space tunnels on the machines' own cores, with no added delay between zones. Speeds vary, and processors by up to 2x |
+| Commits | Faults and the last two S2 variants: `94a1d17`. S1 and the first S2 variant: slightly earlier builds. S3: `112cd51` |
+
+The network carries 120,000 reads/s without errors, so 80,000 is the most that two zones can serve. Percentiles are the median generator's.
+
+The scripts are in `4bf5ca24`.
 
 The remaining sections describe 0.1.0, whose scripts were replaced.
 

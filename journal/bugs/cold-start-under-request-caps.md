@@ -7,7 +7,7 @@
 
 ## Symptom
 
-On 40 nodes with a cap for each prefix, [a read took 2.09 s](../../docs/performance/fleet.md#scenarios) during the takeovers. The limit is 2 s.
+On 40 nodes with a cap for each prefix, [a read took 2.09 s](../fleet.md#scenarios-of-020) during the takeovers. The limit is 2 s.
 No test shows that: it was seen on separate machines, with a saturated link at the store. Through the endpoint, with 40 processes on 24 cores, one took 2.44 s.
 
 With 220 GETs/s for the logs of 120 namespaces, [few had an owner after 30 s](../store-rate-limits.md#takeovers-under-one-cap). In simulated time, with 12 namespaces, only a much lower cap still stalled takeovers:

@@ -7,7 +7,7 @@
 
 ## Symptom
 
-[A rolling restart](../../docs/performance/fleet.md) failed 121 writes, all at one generator that lacked CPU time. During growth from 3 to 40 nodes, 52 writes got `TRYAGAIN`.
+[A rolling restart](../fleet.md#faults-on-the-direct-port) failed 121 writes, all at one generator that lacked CPU time. During growth from 3 to 40 nodes, 52 writes got `TRYAGAIN`.
 
 The test gets the same error when a node joins while each store request takes 500 ms. No write fails before the join, or with 300 ms. No test shows the rolling restart's failures.
 

@@ -7,7 +7,7 @@
 
 ## Symptom
 
-After 20 minutes without the store, [some writes still timed out 120 s later](../../docs/performance/fleet.md#scenarios). The limit is 60 s.
+After 20 minutes without the store, [some writes still timed out 120 s later](../fleet.md#scenarios-of-020). The limit is 60 s.
 On a link that carries the queue in 40 s, no flush finished in 120 s, and the queue grew again.
 
 ## Cause
