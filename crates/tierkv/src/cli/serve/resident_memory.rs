@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use mimalloc::sys::{
-    mi_option_arena_purge_immediate_size, mi_option_arena_purge_min_size, mi_option_purge_delay,
+    mi_option_arena_purge_immediate_size, mi_option_arena_purge_min_size,
+    mi_option_generic_collect, mi_option_purge_delay,
 };
 use procfs::process::Process;
 use tierkv_engine::Engine;
@@ -23,6 +24,9 @@ const SMALL_PURGE_SIZE_KIB: std::ffi::c_long = 64;
 const IMMEDIATE_PURGE_SIZE_KIB: std::ffi::c_long = 1 << 20;
 /// Freed memory is kept until the limit is near. A negative delay would also prevent forced purges.
 const PURGE_DELAY_MS: std::ffi::c_long = 1 << 40;
+/// A thread visits all pages of its heap after this many slow allocations, which is mimalloc's maximum. With
+/// the default of 10,000, each loop stalled for over 1 ms three times a second (`journal/endpoint-speed.md`).
+const COLLECTION_INTERVAL_COUNT: std::ffi::c_long = 1_000_000;
 /// The most free memory that is touched in advance.
 const MAX_HEADROOM_BYTES: usize = 512 << 20;
 /// While clients read, the headroom is refilled only to this fraction.
@@ -33,6 +37,7 @@ const READ_IDLE_DURATION: Duration = Duration::from_secs(1);
 pub fn configure_allocator(budget: &MemoryBudget) {
     // By default a freed segment buffer is returned at once, and the kernel clears the next one.
     mimalloc::option_set(mi_option_arena_purge_immediate_size, IMMEDIATE_PURGE_SIZE_KIB);
+    mimalloc::option_set(mi_option_generic_collect, COLLECTION_INTERVAL_COUNT);
     if budget.limit_bytes < MIN_HUGE_PAGE_LIMIT_BYTES {
         // A kernel that refuses has no transparent huge pages.
         let _ = rustix::thread::disable_transparent_huge_pages(true);
