@@ -1,7 +1,7 @@
 //! Bounds the reads that the forwarding ports of a thread start in one iteration of its event loop.
 //!
 //! Under overload, fetches then wait in order and unparsed, and the started ones finish while their state
-//! is in the CPU's caches. The bound does not depend on any owner. See `journal/pipeline-order.md`.
+//! is in the CPU's caches. The bound does not depend on any owner. See `journal/endpoint-speed.md`.
 
 use std::sync::Arc;
 use std::task::Context;
@@ -14,11 +14,14 @@ use tokio::sync::{Notify, Semaphore};
 /// The work of a step is measured by the connection's input, up to the size of about one step.
 const MAX_STEP_BYTES: usize = 16 * 1024;
 const STEP_OVERHEAD_BYTES: usize = 512;
-const BYTES_PER_ITERATION: usize = 192 * 1024;
+/// A link moves more than these reads and their replies in one iteration, so no queue builds up on it.
+const BYTES_PER_ITERATION: usize = 64 * 1024;
+/// The budget is refilled from this level on, so that below saturation no fetch waits for it.
+const REFILL_BYTES: usize = BYTES_PER_ITERATION / 2;
 
 struct Budget {
     bytes: Semaphore,
-    is_exhausted: Notify,
+    needs_refill: Notify,
 }
 
 pub(crate) struct ReadScheduler {
@@ -31,7 +34,7 @@ impl ReadScheduler {
     pub fn start(env: &Env) -> Self {
         let budget = Arc::new(Budget {
             bytes: Semaphore::new(BYTES_PER_ITERATION),
-            is_exhausted: Notify::new(),
+            needs_refill: Notify::new(),
         });
         Self { _task: env.spawn(TaskClass::Current, refill_budget(budget.clone())), budget }
     }
@@ -39,10 +42,10 @@ impl ReadScheduler {
 
 async fn refill_budget(budget: Arc<Budget>) {
     loop {
-        budget.is_exhausted.notified().await;
-        while budget.bytes.available_permits() == 0 {
+        budget.needs_refill.notified().await;
+        while budget.bytes.available_permits() <= REFILL_BYTES {
             tokio::task::yield_now().await;
-            budget.bytes.add_permits(BYTES_PER_ITERATION);
+            budget.bytes.add_permits(BYTES_PER_ITERATION - budget.bytes.available_permits());
         }
     }
 }
@@ -65,6 +68,9 @@ impl ReadTurn {
             && let Ok(permit) = scheduler.budget.bytes.try_acquire_many(byte_count)
         {
             permit.forget();
+            if scheduler.budget.bytes.available_permits() <= REFILL_BYTES {
+                scheduler.budget.needs_refill.notify_one();
+            }
             return true;
         }
         let budget = scheduler.budget.clone();
@@ -75,7 +81,7 @@ impl ReadTurn {
                 let permit = match poll_immediate(&mut acquisition).await {
                     Some(permit) => permit,
                     None => {
-                        budget.is_exhausted.notify_one();
+                        budget.needs_refill.notify_one();
                         acquisition.await
                     }
                 };
