@@ -210,7 +210,7 @@ impl BatchRunner {
                 self.worker.metrics.lock().counters.read_batches_behind_writes_total += 1;
             }
             self.last_command_time = start_time;
-            if session.replies.is_waiting_for_commit() {
+            if session.is_waiting_for_commit() {
                 transport.allow_coalescing(start_time);
             }
         }

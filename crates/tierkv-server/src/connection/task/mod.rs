@@ -162,7 +162,7 @@ impl<T: Transport> Connection<T> {
             // Warm buffers are kept for the next pipeline while the node has memory to spare.
             self.shrink_buffers(if self.is_memory_scarce() { 0 } else { STREAMING_CAPACITY });
             if !self.poll_timers(context)? {
-                if !self.session.replies.is_waiting_for_commit() {
+                if !self.session.is_waiting_for_commit() {
                     self.transport.stop_coalescing();
                 }
 

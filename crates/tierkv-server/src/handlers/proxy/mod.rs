@@ -51,6 +51,13 @@ impl Session {
         self.update_client_info(|info| info.is_proxied = true);
     }
 
+    /// Returns whether the reply to any further command must wait for a commit, here or on another node.
+    #[inline]
+    pub fn is_waiting_for_commit(&self) -> bool {
+        self.replies.is_waiting_for_commit()
+            || (self.proxy.is_some() && self.write_gate.has_unanswered_write(&self.replies))
+    }
+
     fn get_proxy(&mut self) -> &mut Proxy {
         self.proxy.as_mut().expect("the session belongs to the non-cluster endpoint")
     }
