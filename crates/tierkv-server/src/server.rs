@@ -173,6 +173,7 @@ impl Server {
         let worker = Arc::new_cyclic(|worker| Worker {
             links: Mutex::new(links),
             spare_stream: Mutex::default(),
+            spare_storage: Default::default(),
             _link_listener: self.env.spawn(
                 TaskClass::Current,
                 join(accept_links(worker.clone(), network), driver).map(drop),

@@ -14,13 +14,14 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::buffer_pool::BufferPool;
 use crate::connection::{
-    CachedLink, Commit, Connection, HedgePolicy, PlainTransport, PollMonitor, ReadScheduler,
+    CachedLink, Commit, Connection, HedgePolicy, Part, PlainTransport, PollMonitor, ReadScheduler,
     SpareStream, ThroughputWindow, Transport, WriteScheduler,
 };
 use crate::failure::{Failure, Redirect};
 use crate::handlers::ReplicaRounds;
 use crate::link::LinkTable;
 use crate::monitoring::WorkerMetrics;
+use crate::pipeline::SpareStorage;
 use crate::server::{CONNECTION_LIMIT_REPLY, Server};
 
 /// A thread warns of abandoned writes at most once in this interval.
@@ -56,6 +57,7 @@ pub struct Worker {
     pub(crate) replica_rounds: ReplicaRounds,
     /// The executors own it, because it refers to this worker.
     pub(crate) spare_stream: Mutex<Weak<SpareStream>>,
+    pub(crate) spare_storage: SpareStorage<Part>,
     pub(crate) _link_listener: Task<()>,
 }
 

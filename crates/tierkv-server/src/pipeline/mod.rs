@@ -16,6 +16,7 @@ mod deadlines;
 mod hedges;
 mod order;
 mod outcome;
+mod storage;
 #[cfg(test)]
 mod tests;
 
@@ -37,6 +38,7 @@ pub(crate) use self::credit::{CreditLimits, MIN_CREDIT_BYTES};
 pub(crate) use self::hedges::ReadGroup;
 pub(crate) use self::order::{Check, Destination, Environment};
 pub(crate) use self::outcome::{Outcome, Refusal};
+pub(crate) use self::storage::SpareStorage;
 use crate::failure::Failure;
 
 /// The stream index of the commands that the connection runs itself.
@@ -174,9 +176,9 @@ impl<T> Pipeline<T> {
         self.commands.capacity() * Self::COMMAND_BYTES
     }
 
-    /// Frees the memory of an empty pipeline, if it exceeds `capacity` bytes.
+    /// Frees the memory of an empty pipeline, if it has at least `capacity` bytes.
     pub fn shrink_to(&mut self, capacity: usize) {
-        if self.is_empty() && self.get_size_bytes() > capacity {
+        if self.is_empty() && self.get_size_bytes() >= capacity {
             (self.commands, self.slots, self.streams, self.batches) = Default::default();
             self.failures = VecDeque::new();
         }

@@ -134,6 +134,7 @@ impl Forwarder {
     #[inline]
     pub fn shrink_to(&mut self, capacity: usize, worker: &Worker) {
         self.pipeline.shrink_to(2 * capacity);
+        self.pipeline.release_storage(&worker.spare_storage);
         self.requests.release_buffer(&worker.buffer_pool);
         if self.pipeline.is_empty() && capacity == 0 {
             self.flights.release_memory();
@@ -157,7 +158,8 @@ impl Forwarder {
 
     /// Adds `command`. If its part is accepted, it has started in place.
     #[inline]
-    pub fn add_command(&mut self, command: Command<Part>) {
+    pub fn add_command(&mut self, command: Command<Part>, worker: &Worker) {
+        self.pipeline.reuse_storage(&worker.spare_storage);
         self.heap_bytes += command.payload.get_size_bytes();
         self.part_count += 1;
         if command.payload.is_accepted {

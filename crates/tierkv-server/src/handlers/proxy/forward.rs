@@ -62,7 +62,7 @@ impl Session {
 
         let mut command = self.create_part(request, &forward, inherited, slot, encoded);
         command.payload.is_accepted = is_started;
-        self.get_proxy().forwarder.add_command(command);
+        self.add_part(command);
         Ok(Flow::Started)
     }
 
@@ -103,9 +103,15 @@ impl Session {
         for (index, (slot, encoded)) in (0..).zip(parts) {
             let mut command = self.create_part(request, &forward, inherited, slot, &encoded);
             command.payload.index = is_split.then_some(index);
-            self.get_proxy().forwarder.add_command(command);
+            self.add_part(command);
         }
         Flow::Started
+    }
+
+    #[inline(always)]
+    fn add_part(&mut self, command: Command<Part>) {
+        let proxy = self.proxy.as_mut().expect("the session belongs to a forwarding port");
+        proxy.forwarder.add_command(command, &self.worker);
     }
 
     /// Adds the command's entry to the reply queue, and returns the result that a write inherits.
