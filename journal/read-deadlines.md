@@ -18,8 +18,8 @@ Only the first and the last were built. The others were rejected on paper, for t
 | Its arrival, but only gaps of over 0.3 s between replies count | With loads of 0.4 s, the fifth window of a pipeline fails |
 | Its arrival, or the admission of the latest answered command (F7) | Chosen |
 
-The chosen origin needs no threshold. Within one window it precedes no arrival, so a fetch has exactly one deadline. A pipeline of any length succeeds while its windows take less than 0.58 s each.
-The first estimate was 0.87 s, but a test with 0.6 s failed: a fast owner frees part of the window before a slow one lets the origin move, so three windows share 1.75 s.
+The chosen origin needs no threshold. Within one window it precedes no arrival, so a fetch has exactly one deadline. A pipeline of any length succeeds while its windows take less than 0.55 s each.
+The first estimate was half of the timeout, but a test with 0.6 s failed: a fast owner frees part of the window before a slow one lets the origin move, so three windows share 1.65 s.
 A failure stops the origin, so a backlog behind it counts from its arrival. That period is measured from the failed read's start: reads that are shed for their age would otherwise prolong it for ever.
 
 The origin is one value for each connection, so no state of a slot or stream takes part. The entry node's timer alone keeps the promise. An owner's timeout only lets the cached reads behind a cold one succeed.
@@ -32,14 +32,24 @@ A batch with a shortened timeout now releases each reply when it is first.
 
 ## Cost
 
-- A read waits 1.75 s for an owner instead of 1.8 s, and 1.85 s for a response instead of 1.95 s.
-- For up to 2.75 s after a failure, the cold reads of a pipeline that is older than 1.75 s fail too. The direct port does the same for 3 s.
-- A read that has waited for 1.75 s in the socket of a paused node is answered only from a cache.
+- A read waits 1.65 s for an owner instead of 1.8 s, and 1.85 s for a response instead of 1.95 s.
+- For up to 2.85 s after a failure, the cold reads of a pipeline that is older than 1.65 s fail too. The direct port does the same for 3 s.
+- A read that has waited for 1.65 s in the socket of a paused node is answered only from a cache.
 - Once a read that waited for admission has succeeded, and none has failed, the reads behind it can end later than 2 s after their arrival.
 
 ## Results
 
 | Check | Before | After |
 |---|---|---|
-| Slowest read of `tierkv check --scenario cold-start --throttle bucket --get-limit 100 --nodes 3 --duration 20s --keys 60000 --read-rate 4000` | 1.94 to 2.07 s | 1.81 s, in a debug build on a busy machine |
-| Request-path seeds with a late read | 3 of 3,000, without terms | 0 of 5,000, with terms |
+| Slowest read of `tierkv check --scenario cold-start --throttle bucket --get-limit 100 --nodes 3 --duration 20s --keys 60000 --read-rate 4000` | 1.94 to 2.07 s | 1.81 s, in a debug build on a busy machine, before the changes below |
+| Request-path seeds with a late read | 3 of 3,000, without terms | 0 of 5,000, with terms, before the changes below |
+
+The same scenario, with a cap for each prefix, `--keys 200000 --read-rate 25000 --row-size 256`, and all processes on four saturated cores. Each figure is one run; a debug build needs more CPU time.
+
+| Cumulative change | Build | Slowest read, 10 nodes | 16 nodes |
+|---|---|---|---|
+| The clock; any reply that is unsent for 0.1 s moves the origin | Release | 3.23 s | 3.20 s |
+| Only full output does, and the owner's deadline is 1.65 s instead of 1.75 s (not measured separately) | Debug | 2.02 s | 2.25 s |
+| At most one retry pass for each 50 µs times the waiting commands (not kept) | Debug | 2.21 s | 2.26 s |
+
+A node that lacks CPU time leaves replies unsent for a fast reader too, so those say nothing about the client. The rest of the excess is not traced: even reads that only lacked an owner were 150 to 240 ms late, and the profile is flat.

@@ -1,7 +1,7 @@
 # A cold start under request caps has late reads and stalled takeovers
 
 - ID: K15
-- State: fixed
+- State: partly fixed
 - Found by: the cold-start scenario
 - Test: `cold_start_finishes_under_a_low_cap_on_log_downloads` and `cold_start_of_four_nodes_finishes_under_one_low_cap` in `crates/tierkv-cluster/tests/cluster/throttling.rs`; `crates/tierkv-server/tests/server/read_deadlines.rs`
 
@@ -40,4 +40,4 @@ With 40 nodes on 32 saturated cores and 100,000 reads/s through the endpoint, th
 Timings at the entry node showed reads that had lacked an owner, and whose deadline each outcome of an earlier read in their stream then extended by 130 ms. Such reads now have a fixed deadline, which a wait for credit does not restart either.
 Three of four three-node runs then gave 1.94 s, and one 2.07 s. Passing the remaining time to the owner for more reads, and capping the allowance for round trips, had no visible effect by themselves.
 Owners still often left these reads unanswered until the entry node's deadline, because a batch's replies waited for its last load.
-[One clock for each connection](../read-deadlines.md) has replaced those corrections. The run of 40 nodes was not repeated.
+[One clock for each connection](../read-deadlines.md) has replaced those corrections. With 16 nodes of a debug build on four saturated cores, a read still took 2.25 s. The run of 40 nodes was not repeated.

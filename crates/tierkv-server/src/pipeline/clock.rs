@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// Output that is unread for a shorter time is in transit, and delays nothing.
+/// Output that is full for a shorter time is only in transit.
 const MIN_READER_PAUSE: Duration = Duration::from_millis(100);
 /// After a failure, only a slow reader moves the origin until this many times `read_timeout` after the
 /// start of that command. A command that had no time left so prolongs nothing.
@@ -29,8 +29,8 @@ pub(super) struct Clock {
     resume_time: Option<Instant>,
     /// The latest start time of a command that has failed.
     failed_start_time: Option<Instant>,
-    /// Since when the client has had replies to read.
-    unread_since: Option<Instant>,
+    /// Since when the output has been full.
+    full_since: Option<Instant>,
 }
 
 impl Clock {
@@ -45,16 +45,16 @@ impl Clock {
         self.resume_time.map_or(admission_time, |time| time.max(admission_time))
     }
 
-    /// Call it before each use of the clock, and after each attempt to send replies.
+    /// `is_output_full` states that unread replies keep further commands from running.
     #[inline]
-    pub fn record_output(&mut self, has_unread_replies: bool, get_time: impl FnOnce() -> Instant) {
-        if has_unread_replies || self.unread_since.is_some() {
+    pub fn record_output(&mut self, is_output_full: bool, get_time: impl FnOnce() -> Instant) {
+        if is_output_full || self.full_since.is_some() {
             let now = get_time();
-            let pause_start_time = self.unread_since.unwrap_or(now);
+            let pause_start_time = self.full_since.unwrap_or(now);
             if now >= pause_start_time + MIN_READER_PAUSE {
                 (self.origin, self.resume_time) = (Some(now), Some(now));
             }
-            self.unread_since = has_unread_replies.then_some(pause_start_time);
+            self.full_since = is_output_full.then_some(pause_start_time);
         }
     }
 

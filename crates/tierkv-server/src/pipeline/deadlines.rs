@@ -12,9 +12,9 @@ use crate::failure::Failure;
 
 const ROUTE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A plain read may wait this long, as for a planned move, before its load gets less than `read_timeout`.
-const ROUTE_GRACE_PERIOD: Duration = Duration::from_millis(250);
+const ROUTE_GRACE_PERIOD: Duration = Duration::from_millis(150);
 /// The entry node waits this much longer than the owner, whose failures keep the later replies of a stream.
-const RESPONSE_GRACE_PERIOD: Duration = Duration::from_millis(100);
+const RESPONSE_GRACE_PERIOD: Duration = Duration::from_millis(200);
 /// The same past `CLIENT READTIMEOUT`, beside the round trips.
 const CLIENT_GRACE_PERIOD: Duration = Duration::from_millis(9);
 /// A read that is admitted too late has this time and the round trips to be answered from a cache.
@@ -83,10 +83,10 @@ impl<T> Pipeline<T> {
         command.write_end_number > self.first_number
     }
 
-    /// Call it after each attempt to send replies to the client.
+    /// Call it before each admission or dispatch, and after replies have been sent.
     #[inline]
-    pub fn record_output(&mut self, has_unread_replies: bool, get_time: impl FnOnce() -> Instant) {
-        self.clock.record_output(has_unread_replies, get_time);
+    pub fn record_output(&mut self, is_output_full: bool, get_time: impl FnOnce() -> Instant) {
+        self.clock.record_output(is_output_full, get_time);
     }
 
     /// Records that the owner has ended `batch`, or that its link has failed.

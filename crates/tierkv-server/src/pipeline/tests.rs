@@ -272,7 +272,7 @@ fn write_that_finds_no_owner_fails_the_later_writes_until_its_reply() {
 
 #[test]
 fn wait_for_credit_does_not_restore_the_time_without_an_owner() {
-    for (unrouted_ms, expected_ms) in [(0, None), (1000, Some(540))] {
+    for (unrouted_ms, expected_ms) in [(0, Some(1440)), (1000, Some(440))] {
         let mut run = Run::new(0, 0.0, 1 << 20);
         run.add_command(0, Access::PlainRead);
         let mut refuse_after = |delay_ms, refusal| {
@@ -293,7 +293,7 @@ fn wait_for_credit_does_not_restore_the_time_without_an_owner() {
 #[test]
 fn read_that_its_owner_keeps_refusing_fails_at_its_deadline() {
     let refusals = [Refusal::NoCredit { reply_bytes: 1000 }, Refusal::Retry];
-    for (access, timeout_ms) in [(Access::PlainRead, 1750), (Access::Query, 2000)] {
+    for (access, timeout_ms) in [(Access::PlainRead, 1650), (Access::Query, 2000)] {
         for refusal in refusals {
             let mut run = Run::new(0, 0.0, 1 << 20);
             let deadline = run.node.now + Duration::from_millis(timeout_ms);

@@ -179,3 +179,19 @@ async fn wait_for_the_rate_limit_does_not_shorten_a_load() {
     assert_eq!(reader.call("STRLEN cold").await, ":100001");
     assert!(start_time.elapsed() > READ_LIMIT, "it waited only {:?}", start_time.elapsed());
 }
+
+/// A busy machine also leaves the replies of a fast reader unsent for that long.
+#[tokio::test(start_paused = true)]
+async fn unsent_reply_extends_no_deadline_unless_it_fills_the_output() {
+    let (deployment, [entry, owner, other]) = start_cold_nodes().await;
+    let reads = [&other, &owner].map(|node| format!("GET {}cold0", node.find_owned_key()));
+    deployment.network.block_streams(entry.peer_address, owner.peer_address);
+    let (mut client, start_time) = (entry.connect_to_port(Port::Proxy), Instant::now());
+    client.send(&reads[..1]).await;
+    sleep(Duration::from_millis(10)).await;
+    client.send(&reads[1..]).await;
+    sleep(Duration::from_millis(500)).await;
+    let replies = client.receive_replies(2).await;
+    assert!(replies[0].len() > 100_000 && replies[1].starts_with("-UNAVAILABLE"));
+    assert!(start_time.elapsed() <= READ_LIMIT, "{:?}", start_time.elapsed());
+}

@@ -222,10 +222,10 @@ impl Forwarder {
         true
     }
 
-    /// Call it after each attempt to send replies to the client.
+    /// Call it before each admission or dispatch, and after replies have been sent.
     #[inline]
-    pub(in crate::connection) fn record_output(&mut self, has_unsent_bytes: bool) {
-        self.pipeline.record_output(has_unsent_bytes, Instant::now);
+    pub(in crate::connection) fn record_output(&mut self, is_output_full: bool) {
+        self.pipeline.record_output(is_output_full, Instant::now);
     }
 
     /// Returns whether anything happened. After an error, the connection must close without a reply.
@@ -242,7 +242,6 @@ impl Forwarder {
         if std::mem::replace(&mut self.was_checking_close, state.gate.needs_close_check()) {
             self.pipeline.request_pass();
         }
-        self.pipeline.record_output(state.unsent_bytes > 0, || now);
         let (mut used_links, worker) = (UsedLinks::new(), state.worker);
         self.pipeline.dispatch_commands(&mut NodeEnvironment {
             worker,

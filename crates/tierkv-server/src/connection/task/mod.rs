@@ -125,6 +125,7 @@ impl<T: Transport> Connection<T> {
 
     fn poll_turn(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Turn>> {
         for _ in 0..STEPS_PER_TURN {
+            self.record_output_state();
             let mut has_progress = self.poll_input(context);
             let is_check_postponed = self.session.write_gate.needs_close_check()
                 && (has_progress
@@ -146,9 +147,6 @@ impl<T: Transport> Connection<T> {
             let has_write = self.session.write_gate.has_unanswered_write(&self.session.replies);
             has_progress |= self.release_replies();
             has_progress |= !self.try_withhold_output(has_write) && self.poll_output(context);
-            if let Some(proxy) = &mut self.session.proxy {
-                proxy.forwarder.record_output(self.output.has_unsent_bytes());
-            }
             if has_progress {
                 continue;
             }
@@ -193,6 +191,19 @@ impl<T: Transport> Connection<T> {
             &self.transport,
             get_budget,
         )
+    }
+
+    /// Unsent replies delay no command below their limit. On a busy machine, they also wait for a fast reader.
+    #[inline]
+    fn record_output_state(&mut self) {
+        let unsent_bytes = self.output.get_queue().get_length();
+        let is_output_full = unsent_bytes > 0
+            && unsent_bytes
+                >= get_limits(&self.session, &self.reservation, self.get_input_size_bytes())
+                    .unsent_bytes;
+        if let Some(proxy) = &mut self.session.proxy {
+            proxy.forwarder.record_output(is_output_full);
+        }
     }
 
     #[inline]
