@@ -76,7 +76,7 @@ These are three alternating runs of `tierkv bench stress overload --nodes 2 --se
 | Resolved, hashed, prefetched and then skipped | 870, 710, 811 | 0.67, 0.78, 0.78 | 2.5, 3.5, 2.3 |
 | Discarded by their name | 760, 872, 639 | 0.69, 0.70, 0.96 | 1.4, 1.9, 1.5 |
 
-The target of 0.85 is missed. In a further run, a node served 690,000 reads/s in the closed loop, 80,000 in the surge's first second, 575,000 to 714,000 until the first timeouts, and 414,000 to 586,000 after them.
-The profile of that last phase is flat: copies take 7%, prefetches 5%, all parsing 6% and the kernel 14%. It does not show which of those grew.
+That missed the target of 0.85. In a further run, a node served 690,000 reads/s in the closed loop, 80,000 in the surge's first second, 575,000 to 714,000 until the first timeouts, and 414,000 to 586,000 after them.
+The profile of that last phase is flat: copies take 7%, prefetches 5%, all parsing 6% and the kernel 14%. [The cause](endpoint-speed.md#overload) was a queue on the links.
 
 Refusing old fetches was rejected unbuilt. An error needs its request parsed and a reply sent, so at an estimated fifth of a read's cost, four refusals for each success would take most of the CPU time.
