@@ -53,3 +53,6 @@ The same scenario, with a cap for each prefix, `--keys 200000 --read-rate 25000 
 | At most one retry pass for each 50 µs times the waiting commands (not kept) | Debug | 2.21 s | 2.26 s |
 
 A node that lacks CPU time leaves replies unsent for a fast reader too, so those say nothing about the client. The rest of the excess is not traced: even reads that only lacked an owner were 150 to 240 ms late, and the profile is flat.
+
+With the final rule, none of 3,000 seeds had a late read. Seed 1098 exceeded the client buffers, which it had not with the first version. It has no read timeout; whether the local executor's streams cause it is not known.
+The seeds had run without terms because of seed 120. On `1e7c7b58`, which turned them off, seeds 0 to 239 pass with terms, so that failure was not reproduced.
