@@ -18,7 +18,7 @@ use super::routing::LocalState;
 use super::state::Ownership;
 use super::terms::find_live_member;
 use super::witness::HeadError;
-use super::witness_change::{list_processes, maintain_witnesses};
+use super::witness_change::{list_processes, maintain_witnesses, wait_for_read_quorum};
 use super::{handover, peer_sequences, revocation};
 use crate::hash::{NodeKey, hash_node_id};
 use crate::membership::{Member, NodeState};
@@ -388,6 +388,9 @@ impl NamespaceManager {
         try_join(revoke_early, end_term_early).await?;
 
         let witnesses = ownership.placement.get_layout().witnesses.clone();
+        if manifest.get_open_term().is_some_and(|term| ownership.is_replica_of(namespace, term)) {
+            wait_for_read_quorum(ownership, namespace, &witnesses).await;
+        }
         let activation = Activation {
             owner: ownership.membership.get_local_member().to_named_process(),
             witnesses: list_processes(&witnesses),

@@ -328,6 +328,10 @@ impl Follower {
                 manifest.get_merged_batch(),
                 self.visible_batch,
             );
+        if is_prefix {
+            // This can take many turns, during which the replica still answers reads.
+            self.adopt_latest_tree().await;
+        }
         let rows = self.rows.take_if(|_| is_prefix)?;
         self.announce_state();
         let tree = latest.tree.open_version(manifest.tree.clone());
