@@ -24,6 +24,8 @@ const SAMPLE_MAJORITY_COUNT: usize = 44;
 /// For this long after a failure, a node assumes that running peers have noticed the partition too.
 const SHORT_CHALLENGE_WINDOW: Duration = Duration::from_secs(1);
 const MIN_SHORT_ANSWER_TIMEOUT: Duration = Duration::from_millis(450);
+/// A longer upload of a challenge probably includes a pause of this process.
+const MAX_CHALLENGE_LATENCY: Duration = Duration::from_secs(5);
 /// A node suspects a partition once one of this many nodes has failed.
 const PARTITION_DIVISOR: usize = 8;
 
@@ -56,7 +58,7 @@ impl Membership {
         let (env, store, node_id) = (&self.node.env, &self.node.store, &peer.node_id);
         let start_time = Instant::now();
         let challenged = write_challenge(env, store, node_id).await.ok()?;
-        sleep(get_timeout(start_time.elapsed())).await;
+        sleep(get_timeout(start_time.elapsed().min(MAX_CHALLENGE_LATENCY))).await;
         Some(read_registration(store, node_id).await.ok()? != challenged)
     }
 

@@ -46,6 +46,22 @@ async fn sole_survivor_takes_over_from_a_zone_that_is_dead_or_cut_off() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn pause_during_a_challenge_does_not_multiply_its_timeout() {
+    for delay_ms in (1000..2000).step_by(100) {
+        let cluster = start_in_two_zones(3).await;
+        let latency = Fault::Latency(SECOND / 4);
+        cluster.get_node(1).store_client.set_client_faults([latency.into()]);
+        cluster.network.partition(&list_peer_addresses([1]), &list_peer_addresses([0, 2]));
+        [0, 2].into_iter().for_each(|index| cluster.kill_node(index));
+        sleep(SECOND * delay_ms / 1000).await;
+        cluster.pause_node(1);
+        sleep(40 * SECOND).await;
+        cluster.resume_node(1);
+        wait_until("the failover", || cluster.list_owned_namespaces(1).len() == 9).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn sole_survivor_serves_everything_after_its_own_restart() {
     let cluster = TestCluster::start(1, 3).await;
     for index in 0..2 {
