@@ -66,6 +66,9 @@ Open:
   it had made no attempt of its own, so the scans had stopped. The simulation reproduces that.
 - All hedges of one loop iteration shared a round. One that waited 46 ms for a silent witness then held the reads of a dead owner too. Each owner's hedges now have their own requests and rounds.
 - The first version scanned a connection's late reads and probed their owners every few milliseconds. A cold start keeps reads late for 2 s, so the scans now back off.
+- An owner that could not end its term started no swap, so no failed swap fenced it. While it was cut off it kept its namespaces, and stayed ready for the load balancer although it could answer nothing.
+  It now reads the head each second, and stops once a successor has activated (Q7, `139ec59e`).
+- One of 500 fetches of the Python package failed while its entry node was frozen. A mock reproduces such a failure: when the other node stalls too, refused hedges used up the four attempts. They no longer count.
 - The first directed simulation failed in an outage because its nodes had no SSD. A replica keeps flushed rows that nobody writes only there.
 
 ## Not built

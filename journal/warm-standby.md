@@ -44,4 +44,21 @@ That run's misses began when the rows that had ever been read filled the cache, 
 With a full cache, owner and standby each keep about half, and evict different cold rows. We infer that this causes the remaining misses. The last run evicted read rows only from its backfill on, so it says little about that state.
 
 With 1 GB of hot rows on each node, one run of a release build on an idle host missed the floor of 0.1%: 0.39, 0.13, 0.11 and 0.21% in four phases of 30 s, while the owners' misses rose from 0.11 to 0.78%.
-The options were `--direct --node-cores 3 --namespaces 36 --ssd-size 1536MiB --ssd-scale 2 --turnover-period 1h --backfill-size 0 --steady-phases 4`. The cause is not measured.
+The options were `--direct --node-cores 3 --namespaces 36 --ssd-size 1536MiB --ssd-scale 2 --turnover-period 1h --backfill-size 0 --steady-phases 4`.
+
+### The cause of those misses
+
+A debug build logged each counted miss, and whether the owner then reported that row as read for the first time, from its SSD. The options were the same, apart from `--ssd-size 300MiB --turnover-period 12m --share-cpus` and caches on tmpfs.
+
+| Phase of 30 s | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| The owners' misses, % | 0.55 | 1.29 | 1.72 | 2.06 |
+| The standbys' further misses, % | 0.13 | 0.28 | 0.26 | 0.22 |
+
+**All 63 misses among 28,333 samples were first reads.** An owner fills its spare space with rows that nobody has read, and a moving hot set then finds some of them by chance. Its standby had every sampled row that had been read before.
+Both together missed less than a cache of the most popular rows would, 3.39%. The larger run was not repeated with that log.
+
+To meet the floor, a standby would need the same unread rows, which only an SSD of both copies' whole size has room for. Or the owner could leave its spare space empty, which would turn its hits into misses.
+We changed neither. After a failure the counter also includes substitute standbys, which load nothing for [three minutes](placement.md#standbys-after-a-failure).
+
+The wrong guesses were lost reports, a race with compaction, and false positives of the filters.
