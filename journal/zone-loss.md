@@ -37,12 +37,12 @@ The new counter `replica_refusals_total` showed 7,785 and 13,244 reads without a
 
 | Cause | Change |
 |---|---|
-| A replica gives its rows to the takeover, and nobody answers until that has installed its route. Each step in between waited for a whole queue of control tasks | A namespace's manager is an urgent task. The replica adopts its latest tree before it gives up its rows. A replay without a replica is not urgent |
+| A replica gives its rows to the takeover, and nobody answers until that has installed its route. Each step in between waited for a whole queue of control tasks | A replica's takeover is an urgent task, and the replica adopts its latest tree before it gives up its rows |
 | A successor's new witnesses had not read the head yet, so its reads were confirmed by the store | The replica goes on answering until a quorum of them can vote, for at most 400 ms |
 | Witness changes competed with the takeovers | While its quorum remains, an owner replaces a failed witness after 25 ms for each namespace of a node, at most 1 s, and spreads these changes over twice that time |
 
 The last change leaves a namespace with two witnesses for up to 3 s longer, and up to 0.9 s on 40 nodes. The three were measured only together.
-In one run each of a debug build, with 12 nodes on four cores at 20,000 operations/s, refusals without a term fell from 1,251 to 80, store confirmations from 309 to 0, and the slowest fetch from 1,102 to 88 ms.
+In one run each of a debug build in which all takeovers were urgent, with 12 nodes on four cores at 20,000 operations/s, refusals without a term fell from 1,251 to 80, store confirmations from 309 to 0, and the slowest fetch from 1,102 to 88 ms.
 [The release builds' figures](hedged-reads.md#results) are with the other faults.
 
 ## Failures and wrong guesses

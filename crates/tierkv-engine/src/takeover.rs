@@ -202,17 +202,9 @@ impl Claim {
             promoted.map(|PromotedRows { rows, erase_copies, .. }| (rows, erase_copies)).unzip();
         let blocks = blocks.replay_logs(&engine, &head.manifest, erase_copies.as_slice()).await?;
         let blocks = blocks.replay_logs(&engine, &head.manifest, &logs).await?;
-        let rows = if rows.is_some() {
-            RowState::replay(&engine, &head.manifest, tree.clone(), rows, logs).await
-        } else {
-            // The caller's task may be urgent, which suits only the few logs that a replica lacks.
-            let (owner, manifest, tree) = (engine.clone(), head.manifest.clone(), tree.clone());
-            let replay = async move {
-                let _permit = owner.replay_permits.acquire().await;
-                RowState::replay(&owner, &manifest, tree, None, logs).await
-            };
-            engine.env.spawn(TaskClass::Control, replay).await
-        };
+        let permit = engine.replay_permits.acquire().await;
+        let rows = RowState::replay(&engine, &head.manifest, tree.clone(), rows, logs).await;
+        drop(permit);
         let purger = activation.purger;
         Ok(PublishedActivation { engine, head, tree, rows, blocks, replaced_logs, purger })
     }

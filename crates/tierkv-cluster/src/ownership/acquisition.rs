@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use futures::future::try_join;
 use tierkv_engine::{Activation, EngineError, ForeignCache, Head, WarmUpRole};
-use tierkv_format::{FeatureSet, NamespaceId};
+use tierkv_format::{FeatureSet, Manifest, NamespaceId};
+use tierkv_runtime::TaskClass;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::time::{Instant, timeout};
 
@@ -59,6 +60,7 @@ impl From<HeadError> for AcquireError {
     }
 }
 
+#[derive(Clone)]
 struct NamespaceManager {
     ownership: Arc<Ownership>,
     namespace: NamespaceId,
@@ -265,7 +267,14 @@ impl NamespaceManager {
         if Instant::now() < earliest_claim_time && !head.manifest.is_released {
             return Err(AcquireError::Deferred);
         }
-        let result = self.take_over(head, is_owner_read_only, warm_cache.as_mut()).await?;
+        let result = if is_failover && self.is_replica_in(&head.manifest) {
+            // Nobody answers the reads of a promoted replica until its route is installed.
+            let manager = self.clone();
+            let takeover = async move { manager.take_over(head, false, None).await };
+            ownership.node.env.spawn(TaskClass::Urgent, takeover).await?
+        } else {
+            self.take_over(head, is_owner_read_only, warm_cache.as_mut()).await?
+        };
         if let Some(cache) = warm_cache {
             cache.transfer_to(&result.0.namespace);
         }
@@ -274,6 +283,12 @@ impl NamespaceManager {
             self.ownership.node.counters.failovers_total.inc();
         }
         Ok(result)
+    }
+
+    fn is_replica_in(&self, manifest: &Manifest) -> bool {
+        manifest
+            .get_open_term()
+            .is_some_and(|term| self.ownership.is_replica_of(self.namespace, term))
     }
 
     async fn read_head(&self) -> Result<Head, HeadError> {
@@ -300,7 +315,7 @@ impl NamespaceManager {
     }
 
     async fn take_over(
-        &mut self,
+        &self,
         head: Head,
         is_owner_read_only: bool,
         warm_cache: Option<&mut ForeignCache>,
@@ -388,7 +403,7 @@ impl NamespaceManager {
         try_join(revoke_early, end_term_early).await?;
 
         let witnesses = ownership.placement.get_layout().witnesses.clone();
-        if manifest.get_open_term().is_some_and(|term| ownership.is_replica_of(namespace, term)) {
+        if self.is_replica_in(&manifest) {
             wait_for_read_quorum(ownership, namespace, &witnesses).await;
         }
         let activation = Activation {

@@ -62,8 +62,7 @@ pub(crate) async fn manage_namespaces(ownership: Arc<Ownership>) {
         for namespace in ownership.node.list_namespaces() {
             if is_responsible(&ownership, namespace) && managed.insert(namespace) {
                 let manager = acquisition::manage_namespace(ownership.clone(), namespace);
-                // Nobody answers the reads of a promoted replica until this task has installed it.
-                tasks.push(ownership.node.env.spawn(TaskClass::Urgent, async move {
+                tasks.push(ownership.node.env.spawn(TaskClass::Control, async move {
                     manager.await;
                     namespace
                 }));
