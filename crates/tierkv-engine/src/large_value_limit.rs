@@ -42,11 +42,11 @@ impl ChangingValues {
             self.byte_count = self.values.values().map(|value| value.byte_count).sum();
         }
     }
+}
 
-    /// A single value may exceed the limit.
-    fn has_room(&self, byte_count: usize, limit_bytes: usize) -> bool {
-        self.byte_count == 0 || self.byte_count + byte_count <= limit_bytes
-    }
+/// A single value may exceed the limit.
+fn is_within_limit(other_bytes: usize, byte_count: usize, limit_bytes: usize) -> bool {
+    other_bytes == 0 || other_bytes + byte_count <= limit_bytes
 }
 
 /// The changing values of all namespaces of a node.
@@ -66,21 +66,20 @@ impl LargeValueLimit {
         let (state, now) = (&mut *self.0.lock(), Instant::now());
         state.remove_idle_values(now);
         let new_value = ChangingValue { byte_count: 0, first_change: now, last_change: now };
-        let ChangingValue { byte_count: former_bytes, first_change, .. } =
-            *state.values.entry(position).or_insert(new_value);
-        state.byte_count -= former_bytes;
-        let is_exempt = is_unflushed && former_bytes == 0 && now < first_change + ACTIVE_DURATION;
-        let is_counted = !is_exempt && state.has_room(byte_count, limit_bytes);
-        let byte_count = if is_counted { byte_count } else { 0 };
-        state.byte_count += byte_count;
-        state.values.insert(position, ChangingValue { byte_count, first_change, last_change: now });
+        let value = state.values.entry(position).or_insert(new_value);
+        let other_bytes = state.byte_count - value.byte_count;
+        let is_exempt =
+            is_unflushed && value.byte_count == 0 && now < value.first_change + ACTIVE_DURATION;
+        let is_counted = !is_exempt && is_within_limit(other_bytes, byte_count, limit_bytes);
+        (value.byte_count, value.last_change) = (if is_counted { byte_count } else { 0 }, now);
+        state.byte_count = other_bytes + value.byte_count;
         is_exempt || is_counted
     }
 
     pub fn has_room(&self, byte_count: usize, limit_bytes: usize) -> bool {
         let mut state = self.0.lock();
         state.remove_idle_values(Instant::now());
-        state.has_room(byte_count, limit_bytes)
+        is_within_limit(state.byte_count, byte_count, limit_bytes)
     }
 
     /// Returns the position and the counted bytes of each value, at most once in [`SWEEP_INTERVAL`].

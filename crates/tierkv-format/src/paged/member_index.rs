@@ -39,7 +39,8 @@ struct Bucket {
 
 impl Bucket {
     fn new(entries: &[IndexEntry], spare_count: usize) -> Self {
-        let mut slots = SmallVec::<[_; 2 * MAX_MEAN_COUNT]>::from_slice(entries);
+        let mut slots = Vec::with_capacity(entries.len() + spare_count);
+        slots.extend_from_slice(entries);
         slots.resize(entries.len() + spare_count, IndexEntry::default());
         Self { entry_count: entries.len(), slots: slots[..].into() }
     }
@@ -196,13 +197,13 @@ impl MemberIndex {
             }
         };
         let new_count = bucket.entry_count.wrapping_add_signed(growth);
-        if !bucket.slots.is_unique()
-            || !(new_count..=new_count + 3 * SPARE_COUNT).contains(&bucket.slots.len())
-        {
-            let former_bytes = bucket.get_memory_bytes();
-            *unshared_bytes += if bucket.slots.is_unique() { 0 } else { former_bytes };
+        let (former_bytes, is_shared) = (bucket.get_memory_bytes(), !bucket.slots.is_unique());
+        *unshared_bytes += if is_shared { former_bytes } else { 0 };
+        if !(new_count..=new_count + 3 * SPARE_COUNT).contains(&bucket.slots.len()) {
             *bucket = Bucket::new(bucket.get_entries(), SPARE_COUNT);
             *memory_bytes = *memory_bytes + bucket.get_memory_bytes() - former_bytes;
+        } else if is_shared {
+            bucket.slots = bucket.slots[..].into();
         }
         let slots = Arc::get_mut(&mut bucket.slots).expect("a shared bucket was copied");
         change(slots, std::mem::replace(&mut bucket.entry_count, new_count));
