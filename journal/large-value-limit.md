@@ -25,3 +25,32 @@ The options were compared by argument, and only the last was built.
 
 The limit is three quarters of the row cache, at most 512 MiB, and a third of `write_queue_limit`. A dirty value does not count during its first 2 s of changes, so a load is not limited.
 Rare changes of any number of values are admitted at half of the limit per second, which on a node of 1 GiB is about what its core can rewrite. A key can always be deleted or replaced.
+
+## Result
+
+`python3 -m benchmarks.commands.large_values zadd BINARY --keys 60 --memory-limit 1GiB --warm-up-seconds 10`: single runs of 15 to 30 s on one core of a busy machine, without link-time optimization.
+
+| Build | Namespaces | Successful changes | Flush bytes for each | Other reads: p99, ms | Slowest other write, ms |
+|---|---|---|---|---|---|
+| Before, without warm-up | 3 | 5% | Not recorded | 289 | Failed |
+| Without the flush of idle values, without warm-up | 3 | 59%, 62% | 77,174, 42,200 | 82, 128 | Not measured |
+| All changes | 3 | 51% | 0 | 12 | 253 |
+| All changes, 5 s of warm-up | 480 | 56% | 0 | 0.8 | 183 |
+
+The other changes were measured only together, and no run reached the flush that ends a period of merged logs. A set takes 55 to 64 bytes for each member, depending on the fill of its leaves.
+With three namespaces, a flush and its rewrite have briefly filled the write queue, which can refuse other keys. Preloading the rest of a bucket gained nothing above the noise, and was removed.
+
+## CPU time
+
+One core on the direct port, seed 211, beside other benchmarks on 32 AMD EPYC cores. Three runs of 4 s, in µs:
+
+| Mix | tierkv | Valkey | Median ratio |
+|---|---|---|---|
+| `add-large`, 100,000/s | 8.8, 7.4, 8.9 | 4.2, 4.5, 3.2 | 2.1 |
+| `script-large`, 40,000/s | 18.3, 18.9, 14.6 | 12.6, 12.7, 10.9 | 1.5 |
+| `script-many`, 40,000/s | 19.2, 20.4, 17.7 | 13.2, 12.6, 11.6 | 1.5 |
+
+No function has over 5% of `add-large`; the two searches of the member index have 8%, against 14.5% before. The capacity of `mixed` was 0.50, 0.53 and 0.43 times Valkey's on seeds 211 to 213.
+
+`--velocity merchants` had a write p99 of 204 to 221 ms in nine runs, so the earlier 262 ms did not recur. We had suspected the whole copy that is logged after a flush.
+In a run of 60 s, the seconds around its two such logs had a p99 of at most 238 ms, and another second had 249.

@@ -123,3 +123,35 @@ The nodes bypassed the disk 26 times, and the last minute still had no store rea
 The same command ran near `57b9bbad` on three shared cores of a busy machine, without link-time optimization. No request failed, disk reads stayed at 88 to 92 for each fetch, and SSD writes at 0.38 to 0.46 TB per node and day after the first minute.
 A minute's p99 was 8 to 257 ms, against the roofline's 3 to 75; the median ratio at p50 was about 2.1. In six minutes 0.02 to 0.64% of the reads used the store, and in the other nine at most 0.002%.
 Builds shared that disk, so we suspect bypasses, but the run did not record them. No run of this length has had an idle machine.
+
+A third run, also beside builds, recorded the counters of each minute. Of 67,265 fetches none failed, and they made 3,683 store reads:
+
+| Cause | Store reads |
+|---|---|
+| Two minutes in which all three nodes bypassed the shared disk at once | 3,451 |
+| Three minutes with 696 to 1,451 disk reads of over 20 ms; after 50 ms a lookup uses the store | 222 |
+| False positives of filters, for absent keys | 10 |
+
+So without stalls 0.015% of the fetches read the store. The nodes made 1.05 to 1.15 disk reads for each row from the SSD, which leaves little to remove.
+
+## Comparable ratios
+
+The roofline used the share of SSD hits since the start of the phase, which is too high while the RAM caches warm, and includes files that are still in RAM. It now follows the disk reads of the preceding slot.
+These are three runs on 14 of 32 AMD EPYC cores, with other benchmarks on the rest. `tierkv bench tiers --direct --steady-phases 2 --ssd-size 60MiB --store-cores 8 --duration 12s --backfill-size 0`:
+
+| Phase | Disk reads per fetch: nodes; roofline | Fetch p99, ms | p50 over the roofline's | p99 over the roofline's |
+|---|---|---|---|---|
+| First | 73-75; 72-73 | 3.6, 2.7, 2.6 | 1.35, 1.15, 1.18 | 1.12, 0.68, 0.77 |
+| Second | 52-54; 48 | 3.1, 2.4, 1.8 | 1.55, 1.48, 1.46 | 1.73, 1.35, 1.08 |
+
+The second phase has fewer disk reads for the same 200 rows, so the roofline falls by more than the fetch does. Its slow fetches were not traced.
+
+At 460,000 operations/s, with `tierkv bench compare --roofline` and one run of each seed:
+
+| Seed | Fetch p50, p99, ms | Roofline p50, p99 | Cores, of 6 |
+|---|---|---|---|
+| 0 | 4.2, 128 | 0.80, 5.4 | 5.5 |
+| 301 | 3.6, 70 | 0.31, 4.0 | 4.6 |
+| 303 | 1.5, 49 | 0.40, 1.9 | 4.4 |
+
+So the time of the fetches' own disk reads does not explain this miss. Seeds 301 and 303 had 7 to 8 ms in earlier runs; the cause of that difference is not known, and single fetches were not traced.
