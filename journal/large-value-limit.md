@@ -53,4 +53,4 @@ One core on the direct port, seed 211, beside other benchmarks on 32 AMD EPYC co
 No function has over 5% of `add-large`; the two searches of the member index have 8%, against 14.5% before. The capacity of `mixed` was 0.50, 0.53 and 0.43 times Valkey's on seeds 211 to 213.
 
 `--velocity merchants` had a write p99 of 204 to 221 ms in nine runs, so the earlier 262 ms did not recur. We had suspected the whole copy that is logged after a flush.
-In a run of 60 s, the seconds around its two such logs had a p99 of at most 238 ms, and another second had 249.
+In a run of 60 s, the seconds around its two such logs had a p99 of at most 233 ms, and another second had 249.

@@ -124,7 +124,7 @@ The same command ran near `57b9bbad` on three shared cores of a busy machine, wi
 A minute's p99 was 8 to 257 ms, against the roofline's 3 to 75; the median ratio at p50 was about 2.1. In six minutes 0.02 to 0.64% of the reads used the store, and in the other nine at most 0.002%.
 Builds shared that disk, so we suspect bypasses, but the run did not record them. No run of this length has had an idle machine.
 
-A third run, also beside builds, recorded the counters of each minute. Of 67,265 fetches none failed, and they made 3,683 store reads:
+A third run, also beside builds, recorded the counters of each minute. Of 67,365 fetches none failed, and they made 3,683 store reads:
 
 | Cause | Store reads |
 |---|---|
