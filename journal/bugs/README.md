@@ -4,12 +4,13 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 
 | State | ID | Bug |
 |---|---|---|
+| open | fleet-1 | [A slow node's namespaces move while their queues drain](slow-node-moves-during-drain.md) |
+| open | fleet-2 | [A small RAM cache evicts a few hot rows beside a backfill](hot-rows-evicted-before-outage.md) |
 | open | K18 | [A node that lacks CPU time fails pipelined writes instead of slowing them](writes-fail-without-cpu-time.md) |
 | open | K20 | [A rolling restart and growth fail a few writes](planned-moves-fail-writes.md) |
 | open | K7b | [In an outage, cached reads end if an owner and its witnesses are all paused for 3 s](pause-in-outage-ends-cached-reads.md) |
 | open | q-tools-3 | [A CSV file with a permutation of its header as a row could not be imported](import-refuses-permutation-of-header.md) |
 | open | q-tools-6 | [Nodes of `6855737` that stop in an outage, and return upgraded, make erasure wait for an operator](upgrade-after-outage-delays-erasure.md) |
-| open | request-path-792 | [Reads of a long pipeline fail late while two nodes lose each other repeatedly](late-read-errors-in-repeated-isolation.md) |
 | open | simulation-1599 | [Lost segments in dozens of runs stop the writes of their namespace](many-damaged-runs-stop-writes.md) |
 | open | test-core-8 | [An outage during the commit of a bulk import ends the reads of rows that only RAM cached](outage-during-ingest-commit.md) |
 | open | tiers-5 | [On a cold node, one lost small segment makes most of its namespace `CORRUPT`](lost-segment-hides-older-keys.md) |
@@ -203,6 +204,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | q-tools-5 | [A plain import withheld the rows whose keys another import wrote during its start](plain-import-withholds-rows-beside-another.md) |
 | fixed | reading-1 | [A state file of an earlier release was refused with a misleading cause](import-state-of-earlier-release.md) |
 | fixed | reading-2 | [A takeover discarded the commit times of a stream](takeover-discards-commit-times.md) |
+| fixed | request-path-792 | [Reads of a long pipeline fail late while two nodes lose each other repeatedly](late-read-errors-in-repeated-isolation.md) |
 | fixed | server-1 | [A key whose TTL was renewed twice read as expired, and then returned](twice-renewed-key-reads-as-expired.md) |
 | fixed | server-10 | [`backfill_percent` could not be changed live](backfill-percent-not-live.md) |
 | fixed | server-11 | [`DBSIZE` and `SCAN` got `OOM` on an idle node of 256 MiB](scan-needs-all-client-buffers.md) |
