@@ -52,11 +52,32 @@ The capacity was not searched; the steady p99 exceeded 5 ms at that rate. No ans
 `90742030` fixes two causes of these misses (below), and was not measured on that machine. On six nodes of a debug build on a busy one, a kill in an outage had fetches of 50 to 62 ms in most seconds before it.
 Afterwards the slowest fetches of three runs took 12, 19 and 260 ms, that of a kill 44 ms, and stalls gave a p99 of 12 ms.
 
+### After the changes for a lost zone
+
+Each cell is one run with `--warm-up 15s --duration 6s`: the slowest fetch in ms, the fetches over 50 ms, and the failed ones. 300,000 operations/s give about 7,800 fetches.
+The host delayed all cores by 3 to 8 s in a run of two clusters, and not in those marked *alone*. The columns are [the two steps](zone-loss.md).
+
+| Fault | Operations/s | Standbys are no witnesses | Also, shorter takeovers | Floor |
+|---|---|---|---|---|
+| Kill | 300,000 | 186, 84, 0; alone 18, 0, 0 | 33, 0, 0 | Met |
+| Freeze | 300,000 | Alone 282, 137, 0 | 34, 0, 0; alone 16, 0, 0 | Met |
+| Cut off | 300,000 | 374, 222, 0 | 23, 0, 0 | Met |
+| Kill in an outage | 300,000 | 46, 0, 0 | | Met |
+| Freeze in an outage | 300,000 | 143, 17, 0 | | Missed |
+| Stalls, for 10 s | 300,000 | A p99 of 7.6 ms | | Met |
+| Kill, from SSD; about 1,300 fetches in 2 s | 150,000 | 306, 35, 0 | 69, 2, 0 | Met |
+| Frozen entry node of the Python package, alone; 500 fetches | 300,000 | 227, 13, 1 | 26, 0, 0 | Met |
+| Frozen zone | 220,000 | 1,529, 1,817, 28 | 353, 707, 0: 0.7 s of traffic | Met |
+| Frozen zone | 150,000 | 1,101, 775, 0 | 1,536, 990, 0: 1.5 s of traffic | Missed |
+
+The Python runs (`benchmarks/cluster/entry_faults.py`) are also the freezes alone. Before the cut in the last column, the steady phase had a p99 of 100 ms, which was not traced.
+
 Open:
 
-- **A lost zone** stops wide fetches for 2 to 4 s. A replica that is also a witness needs both other witnesses (Q7), and one is in the owner's zone. In the simulation, such reads wait 1 s for the takeover. `c96649aa` had no such rule, served the first 2 s with a p99 of 85 ms, and then failed reads for a cause that was not found.
-- **In an outage,** up to 0.2% of the fetches fail. Replicas refused a few rows, probably as uncached; that was not confirmed.
-- **A takeover at 65% CPU** doubles or triples the p50 for a second, and in three of five kills over 100 fetches took more than 50 ms. With 48 namespaces none did.
+- **A zone's takeovers** still take 3 s with a stand-in of one core, and delay most fetches for one or two of them. The run that missed the floor fetched 72 rows and 62 metadata blocks from the store, and the other none and 6.
+  We infer that successors lacked the segments of a recent flush, because [they do not read the replica's older tree](warm-standby.md#choice).
+- **In an outage,** no replica refused a row as uncached in these runs, so the earlier failures did not recur and their cause stays unconfirmed. The 143 ms came 3 s after the freeze, beside a second cluster, and were not traced.
+- **On a slow network,** with 40 machines whose hosts withheld CPU time, 6% to 20% of the rows were hedged, and a fetch took up to 166 datagrams instead of 25. By the code, silent links have no budget, and a replica's round is repeated after a fixed 10 ms.
 
 ## Failures and wrong guesses
 

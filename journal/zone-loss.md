@@ -32,7 +32,7 @@ The price is balance. With 480 namespaces in three zones (`cargo test -p tierkv-
 
 ## The takeovers
 
-With that placement, replicas answered the first second in at most 22 ms. Then 0.3 to 1.2 s of fetches were late all the same, and 28 failed at 220,000 operations/s. These were the failures after 2 s that [had no known cause](hedged-reads.md).
+With that placement, replicas answered the first second in at most 22 ms. Then 1.2 to 1.9 s of fetches were late all the same, and 28 failed at 220,000 operations/s. That matches the earlier failures after 2 s, whose cause was not known.
 The new counter `replica_refusals_total` showed 7,785 and 13,244 reads without a term, and under 700 uncached ones. On 12 nodes the loss starts 160 takeovers, 320 witness changes and over 500 flushes at once, and the takeovers needed 3 s.
 
 | Cause | Change |
@@ -43,10 +43,11 @@ The new counter `replica_refusals_total` showed 7,785 and 13,244 reads without a
 
 The last change leaves a namespace with two witnesses for up to 3 s longer, and up to 0.9 s on 40 nodes. The three were measured only together.
 In one run each of a debug build in which all takeovers were urgent, with 12 nodes on four cores at 20,000 operations/s, refusals without a term fell from 1,251 to 80, store confirmations from 309 to 0, and the slowest fetch from 1,102 to 88 ms.
-[The release builds' figures](hedged-reads.md#results) are with the other faults.
+[The release builds' figures](hedged-reads.md#after-the-changes-for-a-lost-zone) show that they also shorten the takeover of one node.
 
 ## Failures and wrong guesses
 
 - The profile of the collapse was flat, with 10% in hedges, and suggested a longer backoff for refused hedges. That was not built, because the refusals were a symptom.
 - The delay changed the schedule of one random fault test, which then did not converge. The cause was older: a challenge (P3) waits four times as long as its upload took, and a pause of 37 s had counted as that.
+- At first every takeover was urgent, and replayed its logs in a further task. That schedule took one request-path seed 29% over a `client_buffer_limit` of 2 MiB. The cause was not traced, and the narrower change only avoids that schedule.
 - With the delay, a scenario with three namespaces on each node no longer caught its planted bug; why was not found. A node with fewer than eight namespaces has no delay, and needs none.
