@@ -12,6 +12,7 @@ import subprocess
 import tempfile
 import time
 from collections import Counter, defaultdict
+from http.client import HTTPException
 from itertools import product
 from pathlib import Path
 
@@ -42,15 +43,21 @@ def read_cpu_seconds(pids_by_name: dict[str, list[int]]) -> dict[str, float]:
 
 
 def fetch_metrics(nodes: list[Node]) -> dict[str, float]:
-    """Returns the sum of each metric over its labels and `nodes`."""
+    """Returns the sum of each metric over its labels and `nodes`, or nothing if a node does not answer."""
     metrics: dict[str, float] = defaultdict(float)
     for node in nodes:
         url = f"http://{node.host}:{node.port + HTTP_PORT_OFFSET}/metrics"
-        with HTTP.open(url, timeout=10) as reply:
-            for line in reply.read().decode().splitlines():
-                if line.startswith("tierkv_") and "_bucket{" not in line:
-                    name, value = line.removeprefix("tierkv_").rsplit(" ", 1)
-                    metrics[name.partition("{")[0]] += float(value)
+        try:
+            with HTTP.open(url, timeout=5) as reply:
+                lines = reply.read().decode().splitlines()
+        except (OSError, HTTPException) as error:
+            # The other machines would wait for this one at the next barrier.
+            print(f"cannot get the metrics of {node.name}: {error}", flush=True)
+            return {}
+        for line in lines:
+            if line.startswith("tierkv_") and "_bucket{" not in line:
+                name, value = line.removeprefix("tierkv_").rsplit(" ", 1)
+                metrics[name.partition("{")[0]] += float(value)
     return metrics
 
 
@@ -173,6 +180,7 @@ class Measurement:
             "metrics": {
                 name: value - earlier_metrics[name] if name.endswith("_total") else value
                 for name, value in later_metrics.items()
+                if name in earlier_metrics
             },
         }
 
