@@ -57,6 +57,41 @@ Later runs started more machines than they needed, measured each one's steal for
 The drain, which had failed in 0.2.0, took 38 s. One condition failed, for two reasons: [81 evicted hot rows](bugs/hot-rows-evicted-before-outage.md), and [a slow node's moves](bugs/slow-node-moves-during-drain.md).
 The sweep that counted those rows added 240,000 reads to the scenario, after that condition had already failed.
 
+### The release candidate
+
+`d304b9e3` on the quietest 40 of 72 machines, with eight stand-ins. The selection helped little: the mean steal was 0.15 to 0.55 cores, and the worst machine's 0.8 to 2.6. Each step had a new run ID and the same workload.
+
+| 400,000 reads/s | p50, ms | p99 over Valkey's, by pair | Packets/s: mean, busiest | Tunnel cores | Between zones, MB/s |
+|---|---|---|---|---|---|
+| Valkey, 200 rows | 65, 36, 12 | | 8,400, 9,100 | 0.49 | 205 |
+| Endpoint | 53, 39, 43 | 1.42, 0.95, 1.53 | 16,800, 23,900 | 0.57 | 311 |
+| Valkey, 20 rows | 98, 25, 33 | | 21,300, 26,400 | 0.63 | 224 |
+| Endpoint | 84, 64, 77 | 0.19, 1.41, 0.35 | 27,200, 39,400 | 0.66 | 352 |
+
+Five of six pairs are within 1.5 times Valkey's p99, but Valkey's own runs differ twelvefold, so that shows little. At 100,000 reads/s its p99 was still 131 ms, and the endpoint's 166.
+A fetch of 200 rows still cost 90 to 105 datagrams, and 5 to 7% of the rows were hedged. With 20 rows, owners confirmed 1,200 to 1,600 rounds a second through the store, which probably explains the HEADs in the sizing table.
+
+**Question C was not asked.** On 120 nodes a fetch of 200 rows reaches 97 owners instead of 40, so each machine would send about as many packets as with 20 rows here, and a quarter more. The witnesses' tunnels were already at their limit.
+
+**Faults.** They ran one after another, 12 to 30 s after the previous node's return. Nodes also declared themselves `Slow` 25 times in 25 minutes. So many standbys were new, and probably cold.
+
+| Kill of a zone | 100,000 reads/s | 400,000 |
+|---|---|---|
+| Failed fetches, in a run of 15 s | 478 of 7,700 | 17,240 of 30,400 |
+| Takeovers mostly done after | 2 s | 6 s |
+| Hedged rows that replicas refused | 40% | 36% |
+| Store reads; shed store calls | 5,300; 82 | 49,600; 5,980 |
+| Busiest node's cores, with one loop thread | 0.60 | 0.92 |
+
+Failures outlasted the takeovers, while successors read their rows from the store. **Why the replicas refused is not known**: the script summed `tierkv_server_replica_refusals_total` over its causes.
+The failures after one node's loss at the full rate are not isolated either. They came in the first 2 to 6 s, on a cluster whose p99 was already 0.5 to 1.3 s, and did not occur at a quarter of the rate.
+In one kill, 106 fetches failed 8 to 10 s later, while another node was `Slow`. That node's machine did not report, because the script ended there; it probably got no metrics, which it now tolerates.
+
+**From SSD**, with 8 MiB of RAM cache, nodes used 0.77 cores. Only 21 machines reported, because the procedure stopped their nodes while the others still read back their rows. The run began 26 s after a restart, and 27 of 10,900 fetches failed.
+
+**The sizing table.** Growth multiplies commits by 3, and reads and bytes by 3.75. RAM is the 10.7 GB of [a full node](../docs/performance/full-size.md), 7.7 GB for its standbys' metadata, 5.5 GB for the index of 6 TB of SSD, and 2.3 GB for the queue and the replicas.
+Packets had up to 60,000 bytes, so a real network adds some headers.
+
 ### Many small nodes
 
 `python3 -m benchmarks.cluster.many_nodes --nodes 50` runs one-thread nodes with three namespaces each. This is one run on 32 idle AMD EPYC cores; costs are per node.

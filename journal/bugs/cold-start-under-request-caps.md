@@ -40,4 +40,12 @@ With 40 nodes on 32 saturated cores and 100,000 reads/s through the endpoint, th
 Timings at the entry node showed reads that had lacked an owner, and whose deadline each outcome of an earlier read in their stream then extended by 130 ms. Such reads now have a fixed deadline, which a wait for credit does not restart either.
 Three of four three-node runs then gave 1.94 s, and one 2.07 s. Passing the remaining time to the owner for more reads, and capping the allowance for round trips, had no visible effect by themselves.
 Owners still often left these reads unanswered until the entry node's deadline, because a batch's replies waited for its last load.
-[One clock for each connection](../read-deadlines.md) has replaced those corrections. With 16 nodes of a debug build on four saturated cores, a read still took 2.25 s. The run of 40 nodes was not repeated.
+[One clock for each connection](../read-deadlines.md) has replaced those corrections. With 16 nodes of a debug build on four saturated cores, a read still took 2.25 s.
+
+## On 40 machines
+
+`d304b9e3` at 402,000 reads/s through the endpoint, with one loop thread per node, rows of 256 bytes and eight stand-ins. All other conditions held, and none of 79 million answers was wrong.
+The slowest read of each of the first nine seconds took 2.0, 2.7, 2.1, 2.0, 2.3, 2.8, 3.2, 4.4 and 4.9 s. In the other 171 s it took 1.98 s.
+
+The generator sent at most 19 ms late. In those seconds the median node used 0.9 cores, and the hosts stole 1.5 to 2 cores from three machines, which later declared themselves `Slow`.
+The rise suggests a backlog at one of those entry nodes, but the generator does not record which node was late. The store's links were full throughout, at 1.7 to 2.0 GB/s, and no GET was throttled.
