@@ -150,7 +150,7 @@ The later build also hashes a script's first key only once, which had been 5% of
 
 ## Profiles
 
-One core on the direct port, seed 211, with link-time optimization; shares of the samples. [The figures](../docs/performance.md#velocity-features) are from the same machine, on which other benchmarks ran beside them.
+One core on the direct port, seed 211, with link-time optimization; shares of the samples. [The figures](release-measurements.md#velocity-features) are from the same machine, on which other benchmarks ran beside them.
 
 | Mix | Collection code | Server | Write evaluation | Commands | Lua | Row index | `memmove`, allocation | Kernel | The rest |
 |---|---|---|---|---|---|---|---|---|---|

@@ -102,7 +102,7 @@ Now the files take turns at 100 a second, a cached row only gets its level, and 
 | 60,000 operations/s on three shared cores: maintenance operations/s | 9,420 | 702 |
 
 **That did not bring the fetch p99 to 5 ms, and no run shows a gain in it.** The later runs differ in two more ways: their build also has replica reads, and other benchmarks used the other 18 cores, during which Valkey's CPU time varied by 70%.
-The first, with 5 s of warm-up, had a p99 of 323 ms: two seconds with a mean disk read of 1.2 to 1.7 ms, and then 14 to 29 ms with saturated loops. [The others](../docs/performance.md#hot-rows-on-ssd-beside-writes) were sampled from `/proc` each second; single fetches were not traced.
+The first, with 5 s of warm-up, had a p99 of 323 ms: two seconds with a mean disk read of 1.2 to 1.7 ms, and then 14 to 29 ms with saturated loops. [The others](release-measurements.md#hot-rows-on-ssd-beside-writes) were sampled from `/proc` each second; single fetches were not traced.
 
 | Run | Its slowest seconds | Cause |
 |---|---|---|
