@@ -18,6 +18,8 @@ Skipping that for a namespace without an owner was rejected, because a bucket ca
 Three runs gave 238, 240 and 314 datagrams with 25 nodes, and 468, 551 and 415 with 100: ratios of 1.97, 2.30 and 1.32, against a target of 1.5.
 Heartbeats are 90 datagrams a second, and the larger start takes 3.7-4.5 s instead of 2.3-2.6, because 100 nodes need 14-16 s of CPU time on six cores. That accounts for most of the difference.
 
+`d304b9e3`, on 16 cores of a machine whose other 16 were busy, had ratios of 2.06, 6.35 and 1.84. The second run's larger start took 12.4 s and 393 takeovers for 300 namespaces; that was not traced. An idle node used 12 to 15 ms of CPU time a second.
+
 A node with a shard port still reads every registration at its start, and each node still visits all namespaces once a second.
 
 ## Listings

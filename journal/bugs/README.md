@@ -9,6 +9,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | open | K18 | [A node that lacks CPU time fails pipelined writes instead of slowing them](writes-fail-without-cpu-time.md) |
 | open | K20 | [A rolling restart and growth fail a few writes](planned-moves-fail-writes.md) |
 | open | K7b | [In an outage, cached reads end if an owner and its witnesses are all paused for 3 s](pause-in-outage-ends-cached-reads.md) |
+| open | outage-memory | [A node's memory grows a little after its write queue is full](memory-grows-late-in-outage.md) |
 | open | q-tools-3 | [A CSV file with a permutation of its header as a row could not be imported](import-refuses-permutation-of-header.md) |
 | open | q-tools-6 | [Nodes of `6855737` that stop in an outage, and return upgraded, make erasure wait for an operator](upgrade-after-outage-delays-erasure.md) |
 | open | simulation-1599 | [Lost segments in dozens of runs stop the writes of their namespace](many-damaged-runs-stop-writes.md) |

@@ -49,3 +49,7 @@ The slowest read of each of the first nine seconds took 2.0, 2.7, 2.1, 2.0, 2.3,
 
 The generator sent at most 19 ms late. In those seconds the median node used 0.9 cores, and the hosts stole 1.5 to 2 cores from three machines, which later declared themselves `Slow`.
 The rise suggests a backlog at one of those entry nodes, but the generator does not record which node was late. The store's links were full throughout, at 1.7 to 2.0 GB/s, and no GET was throttled.
+
+## 40 processes on one machine
+
+`tierkv check --scenario cold-start --nodes 40 --keys 2000000 --read-rate 100000 --threads 4` of `d304b9e3`, on 32 otherwise idle cores, failed only this condition, with 2,075 ms. The entry node's deadline is 1.85 s; the further 225 ms were not traced. It ran once.
