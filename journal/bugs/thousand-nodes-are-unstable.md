@@ -17,8 +17,10 @@ Probably two effects, which were reproduced separately. Orphan scans, multiplied
 
 [Ejections are bounded](../ejection-bound.md), and [a start sends fewer listings and datagrams](../cluster-start.md).
 
-Still open: on one machine with 32 cores, 1,000 nodes did not report convergence within 110 s. They had made 3,496 takeovers for 3,000 namespaces, with 24 ejections and 107 failure reports.
-The cores were saturated, and that report needs 3,000 replies within 1 s, so it is unknown whether every namespace was served. The run on 20 machines was not repeated.
+On one machine with 32 cores, an earlier build's 1,000 nodes did not report convergence within 110 s, after 3,496 takeovers for 3,000 namespaces, 24 ejections and 107 failure reports.
+On the same machine, otherwise idle, `d304b9e3` converged in 52 s, with 3,730 takeovers and 2 ejections. It had no takeover in 20 idle seconds, 3 after a kill, 5 after a join, and 7 in 20 s of store stalls.
+
+Still open: that was one run without client traffic, and the run on 20 machines was not repeated.
 
 ## Cost
 
