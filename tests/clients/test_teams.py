@@ -131,8 +131,8 @@ def test_rate_limit_slows_only_its_user(cluster: Cluster) -> None:
 def test_tools_obey_the_rights_and_the_log_shows_an_erasure(
     cluster: Cluster, tmp_path: Path
 ) -> None:
-    rows, key_list, key = tmp_path / "rows.csv", tmp_path / "keys.txt", "fraud:customer:4711"
-    rows.write_text("key,score\ncustomer:4711,9\n")
+    rows, key_list, key = tmp_path / "rows.csv", tmp_path / "keys.txt", "fraud:customer:x47q"
+    rows.write_text("key,score\ncustomer:x47q,9\n")
     key_list.write_text(f"{key}\n")
     for arguments in (
         ("import", rows, "--key-prefix=fraud:"),
@@ -151,7 +151,7 @@ def test_tools_obey_the_rights_and_the_log_shows_an_erasure(
     cluster.send_command(owner_index, "CONFIG", "SET", "read_timeout", "1s")
     cluster.replace_process(owner_index, signal.SIGTERM)
     text = (cluster.directory / f"audit-{owner_index}.jsonl").read_text()
-    assert "4711" not in text and PASSWORD not in text
+    assert "x47q" not in text and PASSWORD not in text
     lines = [json.loads(line) for line in text.splitlines()]
     erasures = [
         (line["user"], line["outcome"])
