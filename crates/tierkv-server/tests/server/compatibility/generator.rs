@@ -10,7 +10,7 @@ use tierkv_format::{Compression, StreamManifest};
 use tierkv_runtime::Env;
 use tierkv_tree::TreeConfig;
 
-use super::{EXPECTED_FILE_NAME, check_release};
+use super::{EXPECTED_FILE_NAME, check_release, store_objects};
 use crate::harness::{Deployment, NAMESPACE_COUNT, Node};
 
 const KEY_COUNT: usize = 160;
@@ -139,7 +139,7 @@ impl Plan {
     }
 }
 
-async fn run_commands(node: &Node, commands: &[String]) {
+pub async fn run_commands(node: &Node, commands: &[String]) {
     let replies = node.connect().run_pipeline(commands).await;
     assert!(replies.iter().all(|reply| !reply.starts_with('-')), "{replies:?}");
 }
@@ -200,11 +200,7 @@ async fn write_release(directory: &Path) {
         tokio::time::sleep(Duration::from_secs(2)).await;
         run_commands(&node, commands).await;
     }
-    for key in deployment.backend.list_keys("") {
-        let path = directory.join("bucket").join(&key);
-        fs::create_dir_all(path.parent().unwrap()).unwrap();
-        fs::write(path, deployment.backend.read_object(&key).unwrap().bytes).unwrap();
-    }
+    store_objects(&deployment.backend, &directory.join("bucket"));
     fs::write(directory.join(EXPECTED_FILE_NAME), plan.expected_lines.concat()).unwrap();
     // The pause keeps the idle swap from removing the embedded batches.
     node.cluster

@@ -2,6 +2,7 @@
 //!
 //! Time is simulated and starts when the bucket was written, so the real date does not matter.
 
+mod backed_up;
 mod generator;
 
 use std::fs;
@@ -18,8 +19,24 @@ use crate::harness::Deployment;
 const HOUR: Duration = Duration::from_secs(60 * 60);
 const EXPECTED_FILE_NAME: &str = "expected.tsv";
 
-fn get_releases_directory() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/compatibility")
+fn list_releases() -> Vec<PathBuf> {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/compatibility");
+    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    paths.filter(|path| path.is_dir()).collect()
+}
+
+/// `allowed_replies` are separated by `|`. An error is given by its code.
+fn is_expected_reply(allowed_replies: &str, reply: &str) -> bool {
+    let code = reply.split(' ').next().filter(|code| code.starts_with('-'));
+    allowed_replies.split('|').any(|allowed| allowed == code.unwrap_or(reply))
+}
+
+fn store_objects(backend: &MemoryBackend, directory: &Path) {
+    for key in backend.list_keys("") {
+        let path = directory.join(&key);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, backend.read_object(&key).unwrap().bytes).unwrap();
+    }
 }
 
 fn load_objects(backend: &MemoryBackend, directory: &Path, prefix: &str) {
@@ -51,11 +68,9 @@ async fn check_release(release_directory: &Path, age: Duration, column: usize) {
         for line in expected.lines() {
             let columns: Vec<&str> = line.split('\t').collect();
             let reply = client.call(columns[0]).await;
-            let code = reply.split(' ').next().filter(|code| code.starts_with('-'));
-            let is_expected = |allowed| allowed == code.unwrap_or(&reply);
             // Releases up to 0.2.0 answered APPLIED for a request ID whose reply was erased.
             let allowed_replies = columns[column].replace("-APPLIED", "-EXPIREDID");
-            assert!(allowed_replies.split('|').any(is_expected), "at {age:?}, {line}: {reply}");
+            assert!(is_expected_reply(&allowed_replies, &reply), "at {age:?}, {line}: {reply}");
         }
         tokio::time::sleep(Duration::from_secs(300)).await;
         node.cluster.shut_down().await;
@@ -64,9 +79,7 @@ async fn check_release(release_directory: &Path, age: Duration, column: usize) {
 
 #[tokio::test(start_paused = true)]
 async fn every_key_of_every_released_bucket_is_readable_at_any_later_date() {
-    let entries = fs::read_dir(get_releases_directory()).unwrap();
-    let mut directories: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
-    directories.retain(|path| path.is_dir());
+    let directories = list_releases();
     assert!(directories.iter().any(|path| path.ends_with("0.1.0")));
     for directory in directories {
         for (age, column) in [(HOUR, 1), (30 * 24 * HOUR, 2), (100 * 365 * 24 * HOUR, 2)] {
