@@ -61,6 +61,7 @@ impl Session {
         self.protocol = if command.is_resp3 { Protocol::Resp3 } else { Protocol::Resp2 };
         self.router.read_timeout = command.read_timeout_us.map(Duration::from_micros);
         self.reply_gate.credit_bytes = Some(credit_bytes);
+        self.write_gate.is_forwarded_as_read = command.write.is_none();
         if let Some((write, user)) = command.write.as_ref().zip(self.user.as_mut()) {
             self.write_gate.forwarded_result = write.inherited;
             user.drop_erased_writes = command.drop_erased_writes;

@@ -29,6 +29,7 @@ mod import;
 mod ingest;
 mod interleavings;
 mod key_copies;
+mod keyless_scripts;
 mod keyspace;
 mod large_value_limit;
 mod libraries;

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use tierkv_cache::Guard;
 use tierkv_commands::{CommandError, CommandId, CommandKind, KeyRange, Role};
 use tierkv_format::key::get_position_slot;
+use tierkv_runtime::instrument::is_bug_planted;
 
 use self::forward::Forward;
 use self::split::{
@@ -225,12 +226,14 @@ impl Session {
             true => Some((RemoteWatch::new(self.worker.server.env.next_u64()), 0)),
             false => watch.map(|watch| (watch.remote, watch.command_count)),
         };
-        let access = match (script.is_read_only(), script.returns_values) {
+        let first_write = script.get_positions().iter().find(|(_, is_written)| *is_written);
+        let is_read_only = script.is_read_only()
+            || (first_write.is_none() && is_bug_planted("keyless_script_is_read"));
+        let access = match (is_read_only, script.returns_values) {
             (true, _) => Access::Query,
             (false, true) => Access::ReturningWrite,
             (false, false) => Access::Write,
         };
-        let first_write = script.get_positions().iter().find(|(_, is_written)| *is_written);
         let position = first_write.map(|(position, _)| *position).filter(|_| parts.len() == 1);
         let forward =
             Forward { access, write_target: position.zip(script.get_write_kind()), watch };
