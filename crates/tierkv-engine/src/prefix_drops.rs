@@ -24,6 +24,9 @@ pub(crate) const MAX_DROP_COUNT: usize = 256;
 /// Writes wait for this flush, which damaged runs can block for hours.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// Writes wait for the check of the client too.
+const CLIENT_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
+
 /// Returns the drops of `manifest` that a read, a receipt or an import still needs.
 fn list_needed_drops(manifest: &Manifest) -> Vec<DroppedPrefix> {
     let drops = &manifest.tree.dropped_prefixes;
@@ -39,11 +42,13 @@ fn list_needed_drops(manifest: &Manifest) -> Vec<DroppedPrefix> {
 }
 
 impl Namespace {
-    /// Deletes the keys that start with `prefix`, unless `job_id` has done so.
+    /// Deletes the keys that start with `prefix`, unless `job_id` has done so. It polls
+    /// `is_client_waiting` once writes are held, and deletes nothing unless that returns true.
     pub async fn drop_prefix(
         self: &Arc<Self>,
         job_id: u64,
         prefix: Bytes,
+        is_client_waiting: impl Future<Output = bool> + Send + 'static,
     ) -> Result<(), IngestError> {
         if !self.has_feature(Feature::PrefixDrops) {
             return Err(IngestError::Invalid(
@@ -54,17 +59,23 @@ impl Namespace {
                 "expected a prefix of 1 to {MAX_PREFIX_BYTES} bytes"
             )));
         }
+        self.writer.end_waiting_requests().await;
         // Writes wait during the drop, so only fencing may cancel it.
         let guard = self.ingests.replacement_lock.clone().lock_owned().await;
         let (namespace, (sender, receiver)) = (self.clone(), oneshot::channel());
         self.spawn_task(TaskClass::Control, async move {
-            let _ = sender.send(namespace.run_drop(job_id, prefix).await);
+            let _ = sender.send(namespace.run_drop(job_id, prefix, is_client_waiting).await);
             drop(guard);
         });
         receiver.await.map_err(|_| EngineError::Fenced)?
     }
 
-    async fn run_drop(self: &Arc<Self>, job_id: u64, prefix: Bytes) -> Result<(), IngestError> {
+    async fn run_drop(
+        self: &Arc<Self>,
+        job_id: u64,
+        prefix: Bytes,
+        is_client_waiting: impl Future<Output = bool>,
+    ) -> Result<(), IngestError> {
         let manifest = self.get_published();
         if manifest.tree.dropped_prefixes.iter().all(|each| each.job_id != job_id) {
             let mut drops = list_needed_drops(&manifest);
@@ -78,6 +89,7 @@ impl Namespace {
             self.publish_drop(
                 drops,
                 DroppedPrefix { number, job_id, prefix, batch: 0, visible_ms: None },
+                is_client_waiting,
             )
             .await?;
         }
@@ -89,11 +101,20 @@ impl Namespace {
         &self,
         earlier: Vec<DroppedPrefix>,
         dropped: DroppedPrefix,
+        is_client_waiting: impl Future<Output = bool>,
     ) -> Result<(), EngineError> {
         // This leaves few rows for the flush during which writes wait.
         self.flush_memtable().await?;
         self.ingests.drop_uptime_us.store(self.get_uptime().as_micros().max(1) as u64, SeqCst);
         self.writer.pause_evaluation();
+        // The flush can take any time. The drop deletes only the writes that precede this check.
+        if timeout(CLIENT_CHECK_TIMEOUT, is_client_waiting).await != Ok(true)
+            && !is_bug_planted("drop_ignores_close")
+        {
+            record_probe("engine.drop_abandoned");
+            self.writer.resume_evaluation();
+            return Err(EngineError::Timeout("the check of a drop's client"));
+        }
         if !is_bug_planted("drop_keeps_unflushed_rows") {
             let Ok(result) = timeout(FLUSH_TIMEOUT, self.flush_memtable()).await else {
                 self.writer.resume_evaluation();

@@ -31,6 +31,10 @@ pub fn list_cases() -> Vec<Case> {
             NoProbeAfterWait,
         ]
     }));
+    cases.extend(list_small_cases("abandoned drops", crate::abandoned_drops::AbandonedDrops, {
+        use crate::abandoned_drops::Defect::*;
+        &[OvertakesWaitingWrite, CheckBeforePause]
+    }));
     cases.extend(list_small_cases(
         "abandoned flushes",
         crate::abandoned_flushes::AbandonedFlushes,

@@ -4,6 +4,7 @@
 
 #![forbid(unsafe_code)]
 
+mod abandoned_drops;
 mod abandoned_flushes;
 mod abandoned_writes;
 mod admission;

@@ -90,6 +90,7 @@ impl Namespace {
         if let Some(state) = self.get_ingest_state(job_id) {
             return Ok(state);
         }
+        self.writer.end_waiting_requests().await;
         // The swap cannot be cancelled, so the steps around it must not be either.
         let (namespace, (sender, receiver)) = (self.clone(), oneshot::channel());
         self.spawn_task(TaskClass::Control, async move {

@@ -99,6 +99,7 @@ impl Namespace {
         self.wait_until_published(|_| self.ledger.timeline.lock().has_floor()).await?;
         // A refused import adds no entries.
         self.list_recent_writes(since_uptime, 0)?;
+        self.writer.end_waiting_requests().await;
         let lifetime = self.engine.get_settings().request_id_retention + PREPARATION_TIMEOUT;
         self.ledger.add_tracked_import(TrackedImport {
             job_id,

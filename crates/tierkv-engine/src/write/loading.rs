@@ -11,9 +11,9 @@ use std::time::Duration;
 use tierkv_cache::AccessKind;
 use tierkv_format::key::is_request;
 use tierkv_format::{Key, OwnedKey, Record};
-use tierkv_runtime::instrument::record_probe;
+use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_runtime::{Reservation, Task, TaskClass};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::Instant;
 
 use super::admission::Admission;
@@ -48,13 +48,48 @@ struct LoadedKey {
     reservation: Reservation,
 }
 
-struct WaitingRequest {
+pub(super) struct WaitingRequest {
     request: WriteRequest,
     admission: Admission,
     sender: oneshot::Sender<Evaluation>,
     reservation: Reservation,
     /// The loads of this many of the request's first keys are known to have ended.
     loaded_key_count: usize,
+    /// The request was submitted as [`Admission::Continued`], like the `EXPIRE` behind an `HSET`.
+    is_continuation: bool,
+    /// Its receivers wait until the request is dropped.
+    end_sender: Option<watch::Sender<()>>,
+}
+
+impl WaitingRequest {
+    pub fn new(
+        request: WriteRequest,
+        admission: Admission,
+        reservation: Reservation,
+    ) -> (Self, Stage) {
+        let (sender, receiver) = oneshot::channel();
+        let waiting = Self {
+            request,
+            // The decision is final, because the caller bases the admission of later requests on it.
+            admission: match admission {
+                Admission::Refused => Admission::Refused,
+                Admission::Admitted | Admission::Continued => Admission::Continued,
+            },
+            sender,
+            reservation,
+            loaded_key_count: 0,
+            is_continuation: admission == Admission::Continued,
+            end_sender: None,
+        };
+        (waiting, Stage::Loading(receiver))
+    }
+
+    /// Returns whether no client can learn the result, and no applied write depends on the request.
+    fn is_abandoned(&self) -> bool {
+        self.sender.is_closed()
+            && (!self.is_continuation || is_bug_planted("step_discards_continuation"))
+            && !is_bug_planted("step_runs_abandoned_request")
+    }
 }
 
 #[derive(Default)]
@@ -167,33 +202,45 @@ impl Writer {
         else {
             return Stage::Evaluated(WriteError::QueueFull.into());
         };
-        // The decision is final, because the caller bases the admission of later requests on it.
-        if admission == Admission::Admitted {
-            admission = Admission::Continued;
-        }
+        let (waiting, stage) = WaitingRequest::new(request, admission, reservation);
+        self.add_waiting_request(state, waiting);
+        stage
+    }
 
-        let (sender, receiver) = oneshot::channel();
-        self.add_waiting_request(state, request, admission, sender, reservation);
-        Stage::Loading(receiver)
+    /// Discards the abandoned requests that wait now, and returns once the others are evaluated (W12).
+    /// It does not wait for later requests, and must not be called during a pause of the caller's own.
+    pub async fn end_waiting_requests(self: &Arc<Self>) {
+        let mut end_receivers = Vec::new();
+        {
+            let state = &mut *self.lock_in_order();
+            for slot_queue in state.slot_queues.values_mut() {
+                for mut waiting in std::mem::take(&mut slot_queue.requests) {
+                    if waiting.is_abandoned() {
+                        record_probe("engine.abandoned_request_discarded");
+                        slot_queue.release_keys(&waiting.request);
+                    } else {
+                        end_receivers.push(waiting.end_sender.get_or_insert_default().subscribe());
+                        slot_queue.requests.push_back(waiting);
+                    }
+                }
+            }
+            self.finish_all_loads(state);
+        }
+        if !is_bug_planted("step_overtakes_waiting_request") {
+            for mut receiver in end_receivers {
+                let _ = receiver.changed().await;
+            }
+        }
     }
 
     pub(super) fn add_waiting_request(
         self: &Arc<Self>,
         state: &mut WriteState,
-        request: WriteRequest,
-        admission: Admission,
-        sender: oneshot::Sender<Evaluation>,
-        reservation: Reservation,
+        waiting: WaitingRequest,
     ) {
-        let slot = request.slot;
-        let slot_queue = self.start_loads(state, &request, request.get_keys());
-        slot_queue.requests.push_back(WaitingRequest {
-            request,
-            admission,
-            sender,
-            reservation,
-            loaded_key_count: 0,
-        });
+        let slot = waiting.request.slot;
+        let slot_queue = self.start_loads(state, &waiting.request, waiting.request.get_keys());
+        slot_queue.requests.push_back(WaitingRequest { loaded_key_count: 0, ..waiting });
         self.evaluate_loaded_requests(state, slot);
     }
 
@@ -318,8 +365,7 @@ impl Writer {
     pub(super) fn restart_all_loads(self: &Arc<Self>, state: &mut WriteState) {
         let queues = std::mem::take(&mut state.slot_queues).into_values();
         for waiting in queues.flat_map(|queue| queue.requests) {
-            let WaitingRequest { request, admission, sender, reservation, .. } = waiting;
-            self.add_waiting_request(state, request, admission, sender, reservation);
+            self.add_waiting_request(state, waiting);
         }
     }
 

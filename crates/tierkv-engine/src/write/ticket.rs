@@ -110,7 +110,8 @@ pub(super) enum Stage {
     Evaluated(Evaluation),
 }
 
-/// A submitted write request. Dropping the ticket does not cancel the write.
+/// A submitted write request. Dropping the ticket does not cancel the write, but lets a drop or an
+/// import discard it while it waits for a read (W12).
 pub struct Ticket {
     pub(super) progress: Arc<Progress>,
     pub(super) stage: Stage,

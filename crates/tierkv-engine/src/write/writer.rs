@@ -12,9 +12,9 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use tierkv_format::{Key, NamespaceId, OwnedKey, Position};
+use tierkv_runtime::TaskClass;
 use tierkv_runtime::instrument::is_bug_planted;
-use tierkv_runtime::{Reservation, TaskClass};
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::admission::Admission;
@@ -22,7 +22,7 @@ use super::batch::{Batch, BatchEnd};
 use super::evaluation::Conditions;
 use super::horizon::HorizonState;
 use super::inputs::{InputReader, Inputs, append_inputs, collect_inputs};
-use super::loading::{REQUEST_OVERHEAD_BYTES, SlotQueue};
+use super::loading::{REQUEST_OVERHEAD_BYTES, SlotQueue, WaitingRequest};
 use super::overload::OverloadDetector;
 use super::queue::{NextBatch, Queue};
 use super::submit::WriteRequest;
@@ -91,7 +91,7 @@ pub(crate) struct Writer {
     pub(super) batch_end: BatchEnd,
     /// Equals that of `state`, which a transaction cannot borrow while it joins a batch.
     pub(super) inputs: InputReader,
-    deferred: Mutex<Vec<(WriteRequest, oneshot::Sender<Evaluation>, Reservation)>>,
+    deferred: Mutex<Vec<WaitingRequest>>,
     has_deferred: AtomicBool,
     /// Wakes the task that calls [`Self::plan_horizon`].
     pub horizon_wakeup: Notify,
@@ -166,15 +166,15 @@ impl Writer {
         drop(deferred);
         // A dropped sender means `NotOwner`.
         if state.is_accepting {
-            for (request, sender, reservation) in requests {
-                self.add_waiting_request(state, request, Admission::Continued, sender, reservation);
+            for waiting in requests {
+                self.add_waiting_request(state, waiting);
             }
         }
     }
 
-    fn defer_request(self: &Arc<Self>, request: WriteRequest, reservation: Reservation) -> Stage {
-        let ((sender, receiver), mut deferred) = (oneshot::channel(), self.deferred.lock());
-        deferred.push((request, sender, reservation));
+    fn defer_request(self: &Arc<Self>, waiting: WaitingRequest) {
+        let mut deferred = self.deferred.lock();
+        deferred.push(waiting);
         if !self.has_deferred.swap(true, SeqCst) {
             let writer = self.clone();
             self.context.engine.env.spawn_detached(TaskClass::Control, async move {
@@ -186,7 +186,6 @@ impl Writer {
                 }
             });
         }
-        Stage::Loading(receiver)
     }
 
     pub(super) fn submit(
@@ -200,7 +199,9 @@ impl Writer {
         if state.is_none()
             && let Some(reservation) = admission.try_reserve(pool, byte_count)
         {
-            return self.defer_request(request, reservation);
+            let (waiting, stage) = WaitingRequest::new(request, admission, reservation);
+            self.defer_request(waiting);
+            return stage;
         }
         let state = &mut *state.unwrap_or_else(|| self.lock_in_order());
         if !state.is_accepting {

@@ -27,4 +27,5 @@ mod takeover;
 mod threads;
 mod unreadable_logs;
 mod unreadable_tables;
+mod waiting_requests;
 mod warm_standby;

@@ -11,8 +11,9 @@ async fn oldest_drop_is_replaced_only_after_its_erasure_and_raises_the_floor() {
     let mut cluster = Cluster::create(1).await;
     cluster.config.default_settings.erasure_deadline = Duration::from_secs(3600);
     let node = cluster.take_over().await;
-    let drop_prefix =
-        |job_id: u64| node.namespace.drop_prefix(job_id, format!("v{job_id}:").into());
+    let drop_prefix = |job_id: u64| {
+        node.namespace.drop_prefix(job_id, format!("v{job_id}:").into(), async { true })
+    };
     for job_id in 0..256 {
         drop_prefix(job_id).await.unwrap();
     }
@@ -20,7 +21,7 @@ async fn oldest_drop_is_replaced_only_after_its_erasure_and_raises_the_floor() {
     drop_prefix(0).await.unwrap();
     assert!(matches!(drop_prefix(256).await, Err(IngestError::DropLimit)));
     assert!(matches!(
-        node.namespace.drop_prefix(257, "".into()).await,
+        node.namespace.drop_prefix(257, "".into(), async { true }).await,
         Err(IngestError::Invalid(_))
     ));
 

@@ -153,7 +153,7 @@ async fn read_dropped_key_after_withdrawal(run_count_before_drop: u64) -> Option
     cluster.config.default_settings.snapshots = "off".parse().unwrap();
     let node = start_with_fault(&cluster, Fault::NotFound).await;
     write_runs(&node, run_count_before_drop, 600).await;
-    node.namespace.drop_prefix(1, "kep".into()).await.unwrap();
+    node.namespace.drop_prefix(1, "kep".into(), async { true }).await.unwrap();
     write_runs(&node, 60 - run_count_before_drop, 600).await;
     assert_eq!(node.namespace.get_statistics().damaged_range_count, 1);
     cluster.backend.set_faults([]);

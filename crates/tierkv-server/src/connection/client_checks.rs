@@ -1,4 +1,4 @@
-//! Lets a running command find out whether its client still waits for the reply (A6).
+//! Lets a running command find out whether its client still waits for the reply (A6, J1).
 
 use std::task::{Context, Poll};
 
@@ -14,7 +14,7 @@ const MAX_REQUEST_COUNT: usize = 512;
 /// The command's end of the channel.
 pub(crate) struct ClientChecker {
     sender: mpsc::Sender<oneshot::Sender<bool>>,
-    /// The end of the command's `write_timeout`.
+    /// Every check from this time on returns false.
     pub deadline: Instant,
 }
 
@@ -37,10 +37,9 @@ pub(crate) struct ClientChecks {
 }
 
 impl ClientChecks {
-    pub fn new(batch: &RequestBatch) -> (Box<Self>, ClientChecker) {
+    pub fn new(batch: &RequestBatch, deadline: Instant) -> (Box<Self>, ClientChecker) {
         let (sender, receiver) = mpsc::channel(MAX_REQUEST_COUNT);
-        let RequestBatch { arrival, deadline, .. } = *batch;
-        let checks = Self { receiver, requests: Vec::new(), arrival, deadline };
+        let checks = Self { receiver, requests: Vec::new(), arrival: batch.arrival, deadline };
         (Box::new(checks), ClientChecker { sender, deadline })
     }
 

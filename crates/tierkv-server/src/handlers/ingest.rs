@@ -9,11 +9,11 @@ use tierkv_engine::{
     SourceError,
 };
 use tierkv_format::{NamespaceId, ObjectInfo, SegmentId};
-use tokio::time::timeout;
+use tokio::time::timeout_at;
 
 use super::write::reject_write;
 use super::{Flow, HandlerResult, Refusal, Session, Wait, get_keyword, route_request};
-use crate::connection::{Cost, Rejection, ReleaseCondition, Request};
+use crate::connection::{ClientChecker, ClientChecks, Cost, Rejection, ReleaseCondition, Request};
 use crate::failure::Failure;
 use crate::monitoring::CommandLabel;
 use crate::security::UserRole;
@@ -128,6 +128,7 @@ async fn run_step(
     namespace: &Arc<Namespace>,
     step: Step,
     protocol: Protocol,
+    checker: ClientChecker,
 ) -> Result<Vec<u8>, IngestError> {
     let mut reply = Vec::new();
     let (state, numbers) = match step {
@@ -146,7 +147,8 @@ async fn run_step(
             ("closed", [0, 0])
         }
         Step::Drop { job_id, prefix } => {
-            namespace.drop_prefix(job_id, prefix.into()).await?;
+            let is_client_waiting = async move { checker.is_client_waiting().await };
+            namespace.drop_prefix(job_id, prefix.into(), is_client_waiting).await?;
             ("committed", [0, 0])
         }
         Step::Commit(request) => match namespace.commit_ingest(request, PROGRESS_INTERVAL).await? {
@@ -214,8 +216,11 @@ impl Session {
             Err(flow) => return Ok(flow),
         };
         let (worker, protocol) = (self.worker.clone(), self.protocol);
+        let deadline = batch.start_time + COMMAND_TIMEOUT;
+        let (checks, checker) = ClientChecks::new(batch, deadline);
+        self.client_checks = Some(checks);
         let operation = async move {
-            let result = timeout(COMMAND_TIMEOUT, run_step(&namespace, step, protocol)).await;
+            let result = timeout_at(deadline, run_step(&namespace, step, protocol, checker)).await;
             match result.unwrap_or(Err(EngineError::Timeout("TIERKV INGEST").into())) {
                 Ok(reply) => Ok(reply),
                 // The step continues after a timeout, and a fenced owner's swap may be published.

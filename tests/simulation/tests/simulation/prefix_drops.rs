@@ -9,10 +9,11 @@ use tierkv_simulation::parameters::Parameters;
 use tierkv_simulation::prefix_drops::run_round;
 use tierkv_simulation::resp::Reply;
 use tierkv_simulation::world::World;
-use tokio::time::sleep;
+use tierkv_store::{Fault, Method};
+use tokio::time::{sleep, timeout};
 
 use crate::snapshots::{assert_values, run_commands, start_cluster, write_filler};
-use crate::stage::{SECOND, check_rule, check_scenario, create_churn_parameters};
+use crate::stage::{SECOND, check_rule, check_scenario, create_churn_parameters, create_rule};
 
 async fn drop_beside_increments(world: Arc<World>) {
     start_cluster(&world).await;
@@ -28,6 +29,25 @@ fn each_key_of_the_prefix_is_deleted_exactly_once() {
     for bug in ["drop_keeps_unflushed_rows", "drop_keeps_cached_rows"] {
         check_rule(bug, parameters.clone(), drop_beside_increments);
     }
+}
+
+async fn write_after_abandoned_drop(world: Arc<World>) {
+    let (mut client, tool) = start_cluster(&world).await;
+    run_commands(&mut client, "SET t:a old").await;
+    world.backend.set_faults([create_rule(Fault::Unavailable, Method::Put, "/table/")]);
+    timeout(SECOND, tool.admin.drop_prefix(&tool, b"t:")).await.unwrap_err();
+    sleep(SECOND).await;
+    run_commands(&mut client, "SET t:a new").await;
+    world.backend.clear_faults();
+    sleep(30 * SECOND).await;
+    assert_values(&mut client, &[("t:a", Some("new"))]).await;
+    tool.admin.drop_prefix(&tool, b"t:").await.unwrap();
+    assert_values(&mut client, &[("t:a", None)]).await;
+}
+
+#[test]
+fn abandoned_drop_deletes_no_later_write() {
+    check_rule("drop_ignores_close", Parameters::new(1), write_after_abandoned_drop);
 }
 
 async fn drop_beside_replica_reads(world: Arc<World>) {

@@ -27,7 +27,7 @@ impl Session {
                 (CommandLabel::new(request, None), Rejection::Refused(failure));
             return Ok(reject_write(&self.worker, &mut self.replies, label, rejection));
         }
-        let (checks, checker) = ClientChecks::new(batch);
+        let (checks, checker) = ClientChecks::new(batch, batch.deadline);
         self.client_checks = Some(checks);
         Ok(self.start_behind_barrier(request, |worker, _| delete_all_keys(worker, checker)))
     }

@@ -1,0 +1,25 @@
+# An `INDETERMINATE` write applied after a later bulk import or restore
+
+- ID: 0.3/restore-12
+- State: fixed for a write that still waits for its rows when the tool reaches the owner
+- Found by: an independent model tester of snapshots, drops and imports
+- Test: `step_discards_an_abandoned_write` in `crates/tierkv-engine/tests/engine/waiting_requests.rs`
+
+## Symptom
+
+A transaction on 10,000 cold keys got `INDETERMINATE`. A later `import --bulk` or restore exited 0, and the keys had the transaction's values.
+
+## Cause
+
+`BEGIN`, `RESTORE` and `TRACK` waited only for evaluated writes. A waiting one was published above the barrier, and so won.
+
+## Fix
+
+Rule W12, as for [a drop](waiting-write-applies-after-drop.md). Waiting alone is not enough here: I7 and L9 date a write by its publication, so it would still win.
+
+An `INDETERMINATE` write that is evaluated before the step arrives, and published after the tool's start, still counts as concurrent. An import then keeps it, and a restore reports `concurrent`.
+Dating it by its arrival would break the promise for concurrent writes, because a repeat of its request ID can be acknowledged after the start.
+
+## Cost
+
+Each of these steps waits for the cold loads that precede it.
