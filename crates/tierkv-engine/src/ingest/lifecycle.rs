@@ -62,11 +62,6 @@ impl Namespace {
         if is_bug_planted("restore_includes_head_batch") {
             batch = u64::MAX;
         }
-        let is_replaced =
-            |open: &IngestInfo| open.snapshot_batch.is_some() && open.job_id != job_id;
-        if let Some(open) = manifest.tree.ingest.filter(is_replaced) {
-            self.abort_ingest(open.id).await?;
-        }
         // The batch alone selects the entries, so the cutoff is the present time.
         let skew_ms = self.engine.get_settings().max_clock_skew.as_millis() as u64;
         let source = Source {
@@ -87,6 +82,13 @@ impl Namespace {
             return Err(IngestError::Disabled);
         }
         let begin_guard = self.ingests.begin_lock.clone().lock_owned().await;
+        // The BEGIN of a killed restore may have held the lock until now.
+        let is_replaced = |open: &IngestInfo| {
+            snapshot_batch.is_some() && open.snapshot_batch.is_some() && open.job_id != job_id
+        };
+        if let Some(open) = self.get_published().tree.ingest.filter(is_replaced) {
+            self.abort_ingest(open.id).await?;
+        }
         if let Some(state) = self.get_ingest_state(job_id) {
             return Ok(state);
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tierkv_engine::{Admission, Source, Ticket};
+use tierkv_engine::{Admission, IngestState, Source, Ticket};
 use tierkv_runtime::instrument::plant_bug;
 use tierkv_store::{Fault, FaultRule, Method};
 
@@ -103,4 +103,16 @@ async fn drop_follows_the_writes_that_wait_for_their_rows() {
         assert_eq!(node.get("t:key").await.as_deref(), expected);
         assert_eq!(node.get("u:key").await.as_deref(), Some("new"));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_replaces_another_that_is_still_beginning() {
+    let node = start_node_with_cold_rows().await;
+    let _ticket = submit_cold_write(&node, "u:key", Admission::Admitted);
+    let begin_restore = |job_id| node.namespace.begin_restore(job_id, SNAPSHOT_ID);
+    let (_, state) = tokio::join!(biased; begin_restore(1), async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        begin_restore(2).await
+    });
+    assert!(matches!(state, Ok(IngestState::Open { .. })), "{state:?}");
 }
