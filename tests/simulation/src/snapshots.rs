@@ -66,10 +66,11 @@ const CASES: &[[&str; 7]] = &[
     ],
     ["HSET a 1", "HSET $x b 2; COPY $x $ REPLACE", "", "HGETALL", "a 1", "b 2", "a 1"],
     ["SADD a b", "SADD $x c; SUNIONSTORE $ $x", "", "SMISMEMBER a b c", "a b", "0 0 1", "1 1 0"],
-    ["RPUSH a b", "LTRIM 1 1; LSET 0 c", "", "LRANGE 0 -1", "a b", "c", "b"],
+    ["RPUSH a b", "LTRIM 1 1; LSET 0 c", "", "LRANGE 0 -1", "a b", "c", "c"],
+    ["RPUSH a b", "LSET 0 c; RPUSH a", "", "LRANGE 0 -1", "a b", "c b a", "a b"],
     ["SET $x 1", "RENAME $x $", "", "GET", "", "1", "1"],
     ["SADD $x a; SADD b", "SMOVE $x $ a", "", "SISMEMBER a", "b", "1", "1"],
-    ["RPUSH a b c", "LPOP; LTRIM 1 -1; RPUSH d", "", "LRANGE 0 -1", "a b c", "c d", "c"],
+    ["RPUSH a b c", "LPOP; LTRIM 1 -1; RPUSH d", "", "LRANGE 0 -1", "a b c", "c d", "c d"],
     // Its key is a prefix of no other, because it has the highest index.
     ["SET 1; DROP", "SET 2", "", "GET", "", "2", ""],
 ];

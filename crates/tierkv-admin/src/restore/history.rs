@@ -16,6 +16,8 @@ pub(super) struct KeyHistory {
     pub may_have_expired: bool,
     /// It lost members to a trim that are not in `deleted_names`.
     pub has_unlisted_trim: bool,
+    /// Some field or member has an entry, possibly one that the snapshot's version lacks.
+    pub has_element_entry: bool,
     pub is_move_destination: bool,
     /// The fields or members of the snapshot's version that were deleted or trimmed.
     pub deleted_names: BTreeSet<Vec<u8>>,
@@ -70,7 +72,10 @@ pub(super) async fn read_histories(
     let entries = LaterEntries::load(reader, entry_keys).await?;
     let (mut histories, mut elements) = (Vec::with_capacity(keys.len()), Vec::new());
     for (index, [deleted, erased, any_field]) in row_keys.into_iter().enumerate() {
+        let has_element_entry =
+            entries.has_deletion(any_field) || entries.has_any(deleted, &[AnyElement]);
         histories.push(KeyHistory {
+            has_element_entry,
             is_deleted: entries.has_deletion(deleted)
                 || entries.has_deletion(erased)
                 || reader.list_later_drops().any(|each| each.matches_key(keys[index])),
@@ -80,7 +85,7 @@ pub(super) async fn read_histories(
             ..KeyHistory::default()
         });
         if let Some(old) = &old[index]
-            && (entries.has_deletion(any_field) || entries.has_any(deleted, &[AnyElement]))
+            && has_element_entry
         {
             elements.extend(list_elements(old.view())?.into_iter().map(|element| {
                 let deleted = ledger_key.compute_deletion_key(keys[index], Some(element.name));

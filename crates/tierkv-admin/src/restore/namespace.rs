@@ -262,9 +262,9 @@ impl<'a> ChangeReader<'a> {
         Ok(changes)
     }
 
-    /// Returns whether a key of the snapshot in `slot`, with any prefix, was the source of a move.
+    /// Returns whether a key of the snapshot in `slot`, with any prefix, may have been the source of a move.
     async fn has_moved_data(&mut self, slot: u16) -> Result<bool> {
-        if self.move_slots.is_none() {
+        if self.move_slots.is_none() && !self.may_hide_move_source() {
             let (mut slots, mut cursor, job) = (BTreeSet::new(), Some(0), self.job);
             while let Some(position) = cursor {
                 let (page, next) = self.read_page(position).await?;
@@ -278,6 +278,14 @@ impl<'a> ChangeReader<'a> {
             }
             self.move_slots = Some(slots);
         }
-        Ok(self.move_slots.as_ref().is_some_and(|slots| slots.contains(&slot)))
+        // The scan may have continued in a manifest with a further drop.
+        Ok(self.may_hide_move_source()
+            || self.move_slots.as_ref().is_some_and(|slots| slots.contains(&slot)))
+    }
+
+    /// A drop removes its keys from the changes, so their entries cannot be found.
+    fn may_hide_move_source(&self) -> bool {
+        self.reader.list_later_drops().next().is_some()
+            && !is_bug_planted("restore_ignores_dropped_source")
     }
 }

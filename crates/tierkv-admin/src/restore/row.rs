@@ -35,11 +35,6 @@ impl RowChange {
     }
 }
 
-fn is_subsequence<'a>(mut part: impl Iterator<Item = Element<'a>>, whole: &[Element<'_>]) -> bool {
-    let mut remainder = whole.iter();
-    part.all(|element| remainder.any(|other| *other == element))
-}
-
 /// A string counts as one element without a name.
 fn list_data(record: RecordRef<'_>) -> Result<Vec<Element<'_>>, FormatError> {
     match record.get_kind() {
@@ -85,14 +80,12 @@ impl<'a> RowVersions<'a> {
                 && is_same_data(old.get_kind(), elements, &current_data)
         };
         if self.has_elapsed(old.get_expiry_ms()) {
-            // The key may have been renewed in time, or written again after its expiry.
-            let may_be_renewed = self.current.is_some()
-                && !self.history.is_deleted
-                && !is_bug_planted("restore_removes_renewed_key");
-            return Ok(if may_be_renewed {
-                RowChange::leave_key(KeyOutcome::Renewed)
-            } else {
-                removal
+            return Ok(match self.current {
+                Some(_) if is_bug_planted("restore_removes_renewed_key") => removal,
+                Some(_) if self.history.is_deleted => RowChange::leave_key(KeyOutcome::Rewritten),
+                // The key may have been renewed in time, or written again after its expiry.
+                Some(_) => RowChange::leave_key(KeyOutcome::Renewed),
+                None => RowChange::default(),
             });
         } else if is_current(old.get_expiry_ms(), &old_data) {
             return Ok(RowChange::default());
@@ -102,7 +95,20 @@ impl<'a> RowVersions<'a> {
         }
 
         let mut change = RowChange::default();
-        let selected = self.select_elements(old.get_kind(), &old_data, &current_data, &mut change);
+        let is_shortened_list = old.get_kind() == RecordKind::List
+            && (self.history.has_element_entry || self.history.has_unlisted_trim)
+            && !is_bug_planted("restore_matches_list_by_value");
+        // An entry names a value, which identifies no element of a list.
+        let selected = if !is_shortened_list {
+            self.select_elements(&old_data, &current_data, &mut change)
+        } else if self.is_explained_by_removals(&old_data, &current_data) {
+            change.outcomes.extend((current_data != old_data).then_some(KeyOutcome::Deleted));
+            current_data.clone()
+        } else if self.history.has_unlisted_trim {
+            return Ok(RowChange::leave_key(KeyOutcome::Trimmed));
+        } else {
+            return Ok(RowChange::leave_key(KeyOutcome::Ambiguous));
+        };
         if selected.is_empty() {
             return Ok(RowChange { record: removal.record, ..change });
         }
@@ -157,12 +163,10 @@ impl<'a> RowVersions<'a> {
         let may_have_expired = self.history.expirable_names.contains(old.name)
             || (self.current.is_none() && !is_bug_planted("restore_adds_absent_key"));
         let outcome = match current {
-            _ if self.has_elapsed(old.expiry_ms) && (is_deleted || current.is_none()) => {
-                return None;
-            }
-            _ if self.has_elapsed(old.expiry_ms) => KeyOutcome::Renewed,
+            None if self.has_elapsed(old.expiry_ms) => return None,
             Some(current) if current == old => return Some(current),
             Some(_) if is_deleted => KeyOutcome::Rewritten,
+            Some(_) if self.has_elapsed(old.expiry_ms) => KeyOutcome::Renewed,
             None if is_deleted => KeyOutcome::Deleted,
             _ if is_overwritten && may_have_expired && !self.includes_absent => KeyOutcome::Absent,
             _ => {
@@ -177,36 +181,29 @@ impl<'a> RowVersions<'a> {
 
     fn select_elements(
         &self,
-        kind: RecordKind,
         old: &[Element<'a>],
         current: &[Element<'a>],
         change: &mut RowChange,
     ) -> Vec<Element<'a>> {
-        // Each current element, and how many of its occurrences no old element has matched.
-        let mut unmatched = BTreeMap::new();
-        for element in current {
-            unmatched.entry(element.name).or_insert((*element, 0_usize)).1 += 1;
-        }
-        let selected = Vec::from_iter(old.iter().filter_map(|element| {
-            let current = unmatched.get_mut(element.name).and_then(|(current, count)| {
-                *count = count.checked_sub(1)?;
-                Some(*current)
-            });
-            self.select_element(*element, current, change)
-        }));
-        if kind == RecordKind::List && selected.len() < old.len() {
-            // Of equal elements, the loop has kept the first ones. The current order may show which remain.
-            let names = BTreeSet::from_iter(selected.iter().map(|element| element.name));
-            let remaining = current.iter().copied().filter(|element| names.contains(element.name));
-            let remaining = Vec::from_iter(remaining);
-            if remaining.len() == selected.len()
-                && !adds_data(&remaining, &selected)
-                && is_subsequence(remaining.iter().copied(), old)
-            {
-                return remaining;
-            }
-        }
-        selected
+        let current = BTreeMap::from_iter(current.iter().map(|element| (element.name, *element)));
+        let select =
+            |old: &Element<'a>| self.select_element(*old, current.get(old.name).copied(), change);
+        old.iter().filter_map(select).collect()
+    }
+
+    /// Returns whether the list `current` is `old` without some elements, each of which has an entry of its own.
+    fn is_explained_by_removals(&self, old: &[Element<'_>], current: &[Element<'_>]) -> bool {
+        // One entry stands for any number of equal elements, so all but one may have been overwritten.
+        let may_keep_overwrite = self.current.is_some() || self.history.may_have_expired;
+        let (mut remaining, mut removed_names) = (current.iter().peekable(), BTreeSet::new());
+        let has_entries = old.iter().all(|element| {
+            remaining.next_if_eq(&element).is_some()
+                || (self.history.deleted_names.contains(element.name)
+                    && (removed_names.insert(element.name) || !may_keep_overwrite))
+        });
+        has_entries
+            && remaining.next().is_none()
+            && self.current.is_none_or(|current| current.get_kind() == RecordKind::List)
     }
 }
 
@@ -230,12 +227,13 @@ mod tests {
     }
 
     fn plan_change(old: &Record, current: &Record, deleted_names: &str) -> RowChange {
+        let has_element_entry = !deleted_names.is_empty();
         let deleted_names = deleted_names.bytes().map(|name| vec![name]).collect();
         let versions = RowVersions {
             key: old.get_key(),
             old: Some(old.view()),
             current: Some(current.view()),
-            history: &KeyHistory { deleted_names, ..KeyHistory::default() },
+            history: &KeyHistory { deleted_names, has_element_entry, ..KeyHistory::default() },
             now_ms: 0,
             includes_absent: false,
         };
@@ -243,18 +241,36 @@ mod tests {
     }
 
     #[test]
-    fn list_keeps_exactly_the_occurrences_that_remain() {
+    fn list_with_a_removal_is_never_changed() {
+        use KeyOutcome::{Ambiguous, Deleted};
         for (old, current, deleted, expected) in [
-            ("aba", "ba", "a", "ba"),
-            ("aba", "bac", "a", "ba"),
-            ("aba", "abc", "a", "ab"),
-            ("ab", "aabb", "", "ab"),
-            ("abc", "cx", "ab", "c"),
-            ("abc", "cx", "a", "bc"),
+            ("aba", "ba", "a", Deleted),
+            ("aba", "ab", "a", Deleted),
+            ("abc", "c", "ab", Deleted),
+            ("aba", "bac", "a", Ambiguous),
+            ("abc", "cx", "a", Ambiguous),
+            // LPOP and RPUSH of an equal element.
+            ("abac", "baca", "a", Ambiguous),
+            ("aabbb", "bbbaa", "ab", Ambiguous),
+            // LSET of two elements, and RPOP.
+            ("aaa", "xx", "a", Ambiguous),
+            // LPOP, LSET of the other `a`, and RPOP have the same result as two LPOPs.
+            ("aab", "b", "ab", Ambiguous),
+            // LSET, and LREM of the new value.
+            ("abc", "bc", "x", Ambiguous),
         ] {
-            let (old, current) = (create_list(old), create_list(current));
-            let restored = plan_change(&old, &current, deleted).record.unwrap_or(current.clone());
-            assert!(restored == create_list(expected), "expected {expected}");
+            let change = plan_change(&create_list(old), &create_list(current), deleted);
+            assert!(change.record.is_none(), "{old} to {current}");
+            assert_eq!(change.outcomes, [expected].into(), "{old} to {current}");
+        }
+    }
+
+    #[test]
+    fn list_without_a_removal_is_restored() {
+        for (old, current) in [("ab", "aabb"), ("aaa", "xxa"), ("aba", "b"), ("ab", "ba")] {
+            let change = plan_change(&create_list(old), &create_list(current), "");
+            assert!(change.record == Some(create_list(old)), "{old} to {current}");
+            assert!(change.outcomes.is_empty());
         }
     }
 

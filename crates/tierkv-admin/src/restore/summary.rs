@@ -21,6 +21,8 @@ pub enum KeyOutcome {
     Moved,
     /// It is left, because a trim removed members that the ledger does not list.
     Trimmed,
+    /// It is a list that has lost elements, and is left because the ledger does not show which.
+    Ambiguous,
     /// It is left, because its restored and its later data together exceed the size limit.
     Oversized,
     /// A write since the start of the restore has hidden or changed its restored version.

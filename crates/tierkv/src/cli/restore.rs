@@ -83,6 +83,10 @@ fn print_summary(summary: &RestoreSummary, is_applied: bool) -> Result<()> {
             "are left, because the members that a large trim has removed are unknown.",
         ),
         (
+            KeyOutcome::Ambiguous,
+            "are lists that are left, because it is unknown which elements were removed and which overwritten.",
+        ),
+        (
             KeyOutcome::Oversized,
             "are left, because their restored and their later data together exceed 16 MiB.",
         ),

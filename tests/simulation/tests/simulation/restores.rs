@@ -121,3 +121,78 @@ async fn rename_keys(world: Arc<World>) {
 fn rename_is_undone_unless_it_moved_data_of_the_snapshot() {
     check_scenario(create_churn_parameters(1), rename_keys);
 }
+
+async fn drop_move_sources(world: Arc<World>) {
+    let (mut client, tool) = start_cluster(&world).await;
+    run_commands(&mut client, "SET old:{a} 1; SADD old:{b} member; SET other 1").await;
+    let options =
+        RestoreOptions { snapshot_id: tool.create_snapshot().await.unwrap(), ..Default::default() };
+    run_commands(&mut client, "RENAME old:{a} new:{a}; SMOVE old:{b} new:{b} member").await;
+    run_commands(&mut client, "SET other 2; SET inserted 2").await;
+    tool.admin.drop_prefix(&tool, b"old:").await.unwrap();
+    write_filler(&mut client).await;
+    let summary = tool.admin.apply_restore(&options, &tool).await.unwrap();
+    assert_eq!(summary.get_key_count(KeyOutcome::Moved), 2);
+    let expected = [("new:{a}", Some("1")), ("other", Some("1")), ("inserted", None)];
+    assert_values(&mut client, &expected).await;
+    assert_integers(&mut client, &[("SCARD new:{b}", 1)]).await;
+}
+
+#[test]
+fn destination_of_a_move_is_left_after_a_drop_of_its_source() {
+    check_rule("restore_ignores_dropped_source", create_churn_parameters(1), drop_move_sources);
+}
+
+async fn rewrite_data_with_ttls(world: Arc<World>) {
+    let (mut client, tool) = start_cluster(&world).await;
+    run_commands(&mut client, "SET key 1 EX 5; HSET h a 1; HSETEX h EX 5 FIELDS 1 b 1").await;
+    let options =
+        RestoreOptions { snapshot_id: tool.create_snapshot().await.unwrap(), ..Default::default() };
+    run_commands(&mut client, "DEL key; SET key 2; HDEL h b; HSET h b 2").await;
+    sleep(10 * SECOND).await;
+    let summary = tool.admin.apply_restore(&options, &tool).await.unwrap();
+    assert_counts(&summary, &[(KeyOutcome::Rewritten, 2)]);
+    assert_values(&mut client, &[("key", Some("2"))]).await;
+    assert_integers(&mut client, &[("HINCRBY h b 0", 2)]).await;
+}
+
+#[test]
+fn rewritten_data_is_left_after_its_ttl_in_the_snapshot() {
+    check_scenario(Parameters::new(1), rewrite_data_with_ttls);
+}
+
+async fn remove_list_elements(world: Arc<World>) {
+    let (mut client, tool) = start_cluster(&world).await;
+    // The first list has no removal, and the last two have nothing else.
+    let cases = [
+        ("LSET $ 0 x; RPUSH $ a", "a b a c"),
+        ("LSET $ 0 x; LREM $ 1 x", "b a c"),
+        ("LSET $ 0 x; LTRIM $ 1 -1", "b a c"),
+        ("LPOP $; RPUSH $ a", "b a c a"),
+        ("LSET $ 0 x; LREM $ 1 a", "x b c"),
+        ("LPOP $; LTRIM $ 0 1", "b a"),
+        ("LPOP $ 4", ""),
+    ];
+    for index in 0..cases.len() {
+        run_commands(&mut client, &format!("RPUSH {index} a b a c")).await;
+    }
+    let options =
+        RestoreOptions { snapshot_id: tool.create_snapshot().await.unwrap(), ..Default::default() };
+    for (index, (commands, _)) in cases.iter().enumerate() {
+        run_commands(&mut client, &commands.replace('$', &index.to_string())).await;
+    }
+    let summary = tool.admin.apply_restore(&options, &tool).await.unwrap();
+    for (index, (commands, expected)) in cases.iter().enumerate() {
+        let expected = expected.split_terminator(' ').map(|element| Reply::Text(element.into()));
+        let reply = run_commands(&mut client, &format!("LRANGE {index} 0 -1")).await;
+        assert_eq!(reply, Reply::Array(expected.collect()), "{commands}");
+    }
+    use KeyOutcome::{Ambiguous, Deleted, Restored};
+    assert_counts(&summary, &[(Restored, 1), (Deleted, 2), (Ambiguous, 4)]);
+    assert!(!summary.is_complete());
+}
+
+#[test]
+fn list_is_left_unless_its_history_has_no_removal() {
+    check_rule("restore_matches_list_by_value", Parameters::new(1), remove_list_elements);
+}
