@@ -37,6 +37,8 @@ pub enum Feature {
     Backup = 13,
     /// The manifest can name a term, in which a replica answers reads.
     ReplicaReads = 16,
+    /// The manifest counts restores, and a barrier has the earliest expiry time of later ingests.
+    RestoreHistory = 18,
 }
 
 impl Feature {
@@ -55,6 +57,7 @@ impl Feature {
         Self::Scripts,
         Self::ReplicaFeed,
         Self::PrefixDrops,
+        Self::RestoreHistory,
         Self::ReplicaReads,
         Self::Backup,
     ];

@@ -6,7 +6,7 @@ use serde::Serialize;
 use crate::backup::CopyInfo;
 use crate::envelope::Envelope;
 use crate::error::FormatError;
-use crate::features::FeatureSet;
+use crate::features::{Feature, FeatureSet};
 use crate::ingest::IngestInfo;
 use crate::ledger::LedgerInfo;
 use crate::lost_erasures::LostRange;
@@ -155,6 +155,9 @@ pub struct Manifest {
     /// The ingest that committed last. Its `lifetime_ms` ends at the commit.
     #[prost(message, optional, tag = "43")]
     pub committed_ingest: Option<IngestInfo>,
+    /// The restores that have begun since [`Feature::RestoreHistory`] was enabled.
+    #[prost(uint64, tag = "44")]
+    pub restore_count: u64,
     /// `None` until the namespace records deletes.
     #[prost(message, optional, tag = "40")]
     pub ledger: Option<LedgerInfo>,
@@ -215,8 +218,15 @@ impl Manifest {
         if is_valid { Ok(manifest) } else { Err(FormatError::Malformed(MANIFEST.name)) }
     }
 
-    /// Replaces `tree`, and records an ingest that this ends.
+    /// Replaces `tree`, and records a restore that this begins and an ingest that this ends.
     pub fn set_tree(&mut self, tree: TreeManifest) {
+        let begun =
+            tree.ingest.filter(|ingest| self.tree.ingest.is_none_or(|open| open.id != ingest.id));
+        if begun.is_some_and(|ingest| ingest.snapshot_batch.is_some())
+            && self.get_features().contains(Feature::RestoreHistory)
+        {
+            self.restore_count += 1;
+        }
         let mut ended =
             self.tree.ingest.filter(|ingest| tree.ingest.is_none_or(|open| open.id != ingest.id));
         if let Some(ingest) =

@@ -223,7 +223,7 @@ fn send_files(
         state.id.start_ms = sender.fetch_unix_ms()?;
     }
     state.check_inputs(&files)?;
-    state.check_generations(&sender.owners)?;
+    state.check_generations(&sender.owners, options)?;
     if !options.accept_lost_deletes {
         let source_time_ms = files.iter().map(|file| file.source_time_ms).min().unwrap_or(0);
         source_time::check_source_time(
@@ -283,5 +283,5 @@ fn send_files(
             Ok(())
         });
     progress.finish_and_clear();
-    result.and_then(|()| state.check_generations(&sender.owners))
+    result.and_then(|()| state.check_generations(&sender.owners, options))
 }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tierkv_format::Position;
 use tierkv_runtime::Env;
 
-use super::generations::{Generations, fetch_generations};
+use super::generations::{Generations, fetch_generations, may_have_removed_rows};
 use super::inputs::InputFile;
 use super::options::ImportOptions;
 use super::summary::ImportSummary;
@@ -25,6 +25,21 @@ pub struct Target {
     pub store_location: String,
     /// Expiry times and request IDs follow this clock, because the operator's may be wrong.
     pub unix_ms: u64,
+}
+
+/// The error of [`ImportState::check_generations`] if the generations have changed. It holds the state file.
+#[derive(Debug)]
+pub struct RemovedRows(PathBuf);
+
+impl std::fmt::Display for RemovedRows {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(
+            formatter,
+            "a FLUSHALL, a drop, a restore, a rollback or a repair since the start of the import may \
+             have removed its rows; delete {} to start again",
+            self.0.display()
+        )
+    }
 }
 
 /// Distinguishes the request IDs of one import from all others.
@@ -204,13 +219,15 @@ impl ImportState {
     }
 
     /// Records the cluster's generations, or fails if they differ from the recorded ones.
-    pub fn check_generations(&mut self, owners: &OwnerMap<'_>) -> Result<()> {
-        let generations = fetch_generations(owners)?;
+    pub fn check_generations(
+        &mut self,
+        owners: &OwnerMap<'_>,
+        options: &ImportOptions,
+    ) -> Result<()> {
+        let generations = fetch_generations(owners, options.get_key_prefix())?;
         ensure!(
-            self.generations.is_empty() || self.generations == generations,
-            "a FLUSHALL, a rollback or a repair since the start of the import may have removed its \
-             rows; delete {} to start again",
-            self.path.display()
+            !may_have_removed_rows(&self.generations, &generations),
+            RemovedRows(self.path.clone())
         );
         self.generations = generations;
         Ok(())
@@ -223,7 +240,10 @@ impl ImportState {
 
     /// Returns the batch of the last FLUSHALL, or 0.
     pub fn get_cleared_batch(&self, namespace: u16) -> u64 {
-        self.generations.get(&namespace).map_or(0, |[cleared_batch, _]| *cleared_batch)
+        self.generations
+            .get(&namespace)
+            .and_then(|generation| generation.first().copied())
+            .unwrap_or(0)
     }
 
     /// Stores the state durably. It precedes each chunk, so that no request ID is ever forgotten.

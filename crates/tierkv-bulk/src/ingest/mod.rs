@@ -162,9 +162,9 @@ impl IngestJob<'_> {
         )
     }
 
-    pub fn abort_ingests(&self, ingests: &OpenIngests) -> Result<()> {
-        run_in_parallel(ingests.iter(), CONCURRENT_REQUEST_COUNT, |(namespace, ingest), _| {
-            self.owners.abort_ingest(*namespace, ingest.id)
+    pub fn abort_ingests(&self, ingest_ids: &BTreeMap<NamespaceId, u64>) -> Result<()> {
+        run_in_parallel(ingest_ids.iter(), CONCURRENT_REQUEST_COUNT, |(namespace, id), _| {
+            self.owners.abort_ingest(*namespace, *id)
         })
     }
 

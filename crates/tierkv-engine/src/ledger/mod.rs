@@ -354,6 +354,16 @@ impl Namespace {
         [cleared_batch.map_or(0, |batch| batch + 1), self.ledger.timeline.lock().get_start_ms()]
     }
 
+    /// Returns two numbers that increase when rows with `key_prefix` may be removed: the first when a
+    /// restore begins, the second with a drop. The second decreases when its drop is no longer listed.
+    pub fn get_prefix_generation(&self, key_prefix: &[u8]) -> [u64; 2] {
+        let manifest = self.get_published();
+        let last_drop = manifest.tree.dropped_prefixes.iter().rfind(|each| {
+            each.prefix.starts_with(key_prefix) || key_prefix.starts_with(&each.prefix)
+        });
+        [manifest.restore_count, last_drop.map_or(0, |dropped| dropped.number)]
+    }
+
     /// See [`Manifest::find_branch_id`].
     pub fn find_branch_id(&self, batch: u64) -> u64 {
         self.get_published().find_branch_id(batch)

@@ -200,7 +200,7 @@ impl Session {
                 Ok(self.finish_immediate(request))
             }
             ("hotkeys", 2) => self.start_hot_key_search(request),
-            ("generation", 3 | 4) => self.start_generation_query(request),
+            ("generation", 3..=5) => self.start_generation_query(request),
             ("ingest", 3..) => self.start_ingest_step(request),
             ("warm", 4) => self.start_prefix_warming(request),
             (subcommand, _) => Err(refuse_subcommand(

@@ -29,7 +29,7 @@ use super::options::ImportOptions;
 use super::sender::Sender;
 use super::source_time::{clear_unshared_branches, list_source_batches};
 use super::staging::StagedSources;
-use super::state::ImportState;
+use super::state::{ImportState, RemovedRows};
 use super::summary::ImportSummary;
 use super::{ABANDONED_MESSAGE, print_bad_rows, read_chunks};
 use crate::ingest::{
@@ -88,7 +88,12 @@ pub fn ingest_files(
     };
     let (is_resumed, mut ingests) = (state.is_started, BTreeMap::new());
     if is_resumed {
-        state.check_generations(&sender.owners)?;
+        let result = state.check_generations(&sender.owners, options);
+        if result.as_ref().is_err_and(|error| error.is::<RemovedRows>()) {
+            // They would block the new import.
+            job.abort_ingests(&state.ingest_ids)?;
+        }
+        result?;
         ensure!(
             resume_ingests(&job, &namespaces, source, &state, &mut ingests)?,
             "the interrupted import had not read its input, or one of its ingests has ended; delete {} to \
@@ -103,12 +108,11 @@ pub fn ingest_files(
                 if bulk.abort_other_import { BusyPolicy::AbortOtherJob } else { BusyPolicy::Fail };
             state.save_progress()?;
             job.begin_ingests(&namespaces, source, policy, &mut ingests)?;
-            state.ingest_ids =
-                ingests.iter().map(|(namespace, ingest)| (*namespace, ingest.id)).collect();
+            state.ingest_ids = list_ingest_ids(&ingests);
             state.early_writes =
                 job.owners.fetch_early_writes(&state.ingest_ids, options.process_start_time)?;
             state.save_progress()?;
-            state.check_generations(&sender.owners)?;
+            state.check_generations(&sender.owners, options)?;
         }
         job.runtime.block_on(sources.copy_sources())?;
         let files = open_inputs(options, &target)?;
@@ -186,7 +190,7 @@ pub fn ingest_files(
             bail!("{error:#}; run the same command again to resume the import")
         }
         Err(error) => {
-            job.abort_ingests(&ingests)
+            job.abort_ingests(&list_ingest_ids(&ingests))
                 .with_context(|| format!("{error:#}; the abort failed too"))?;
             state.remove_file()?;
             bail!("{error:#}; {ABANDONED_MESSAGE}");
@@ -199,6 +203,10 @@ pub fn ingest_files(
             counts.count_deletions() > 0 && unverified_namespaces.contains(namespace);
     }
     Ok(summary)
+}
+
+fn list_ingest_ids(ingests: &OpenIngests) -> BTreeMap<NamespaceId, u64> {
+    ingests.iter().map(|(namespace, ingest)| (*namespace, ingest.id)).collect()
 }
 
 /// Fills `ingests`, and returns whether each namespace has committed or still has the ingest in `state`.
@@ -219,7 +227,7 @@ fn resume_ingests(
             .all(|(namespace, ingest)| state.ingest_ids.get(namespace) == Some(&ingest.id));
     match is_intact {
         true => eprintln!("Resuming after {committed_count} of {} namespaces.", namespaces.len()),
-        false => job.abort_ingests(ingests)?,
+        false => job.abort_ingests(&list_ingest_ids(ingests))?,
     }
     Ok(is_intact)
 }

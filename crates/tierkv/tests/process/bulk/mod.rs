@@ -106,10 +106,16 @@ impl Fixture {
         redis::Cmd::new().arg(arguments).query(&mut connect(&self.cluster)).unwrap()
     }
 
+    /// Runs a command that takes the cluster's store, and returns its output.
+    #[track_caller]
+    fn run_tool(&self, arguments: &str) -> String {
+        let mut command = self.cluster.store.create_command(&Vec::from_iter(arguments.split(' ')));
+        run_to_success(command.current_dir(&self.directory))
+    }
+
     #[track_caller]
     fn run_export(&self) {
-        let mut command = self.cluster.store.create_command(&["export", "--output", "export"]);
-        run_to_success(command.current_dir(&self.directory));
+        self.run_tool("export --output export");
     }
 
     #[track_caller]

@@ -351,6 +351,43 @@ fn import_resumes_only_if_no_flushall_followed_its_start() {
 }
 
 #[test]
+fn import_resumes_only_if_no_restore_or_matching_drop_followed_its_start() {
+    const ARGUMENTS: &str = "rows.csv --key-prefix t: --undo-flushall";
+    let fixture = Fixture::start();
+    let rows: String = (0..9000).map(|index| format!("{{tag}}{index},1\n")).collect();
+    fixture.write_file("rows.csv", format!("key,v\n{rows},1\n"));
+    let interrupt_import = || {
+        fixture.assert_import_fails(&format!("{ARGUMENTS} --max-bad-rows 0"), "--max-bad-rows");
+    };
+    let restore = format!("restore --snapshot {}", fixture.run_tool("snapshot create").trim());
+    for removal in [&restore, "drop --prefix t", "drop --prefix t:{tag}1"] {
+        interrupt_import();
+        fixture.run_tool(&format!("{removal} --apply"));
+        fixture.assert_import_fails(ARGUMENTS, "may have removed its rows");
+        fixture.remove_state_file();
+    }
+    interrupt_import();
+    fixture.run_tool("drop --prefix u: --apply");
+    fixture.write_file("other.csv", "key,v\nother,1\n");
+    fixture.run_bulk_import("other.csv --replace --state-file other.json");
+    fixture.assert_import_fails(ARGUMENTS, "Resuming after 4096 rows");
+    assert_eq!(fixture.run_command("DBSIZE"), redis::Value::Int(9001));
+}
+
+#[test]
+fn bulk_import_does_not_resume_after_a_drop() {
+    let fixture = Fixture::start();
+    fixture.write_numbered_rows(60);
+    fixture.interrupt_bulk_import();
+    fixture.run_tool("drop --prefix k --apply");
+    let arguments = "rows.csv --replace --undo-flushall";
+    fixture.assert_bulk_import_fails(arguments, "may have removed its rows");
+    fixture.remove_state_file();
+    fixture.run_bulk_import(arguments);
+    assert_eq!(fixture.run_command("DBSIZE"), redis::Value::Int(60));
+}
+
+#[test]
 fn state_file_of_an_earlier_release_is_refused() {
     let fixture = Fixture::start();
     fixture.write_numbered_rows(1);
