@@ -5,6 +5,7 @@
 
 use tierkv_format::Feature;
 use tierkv_format::ledger::OpenMigration;
+use tierkv_runtime::instrument::is_bug_planted;
 
 use super::SourceError;
 use crate::error::EngineError;
@@ -52,11 +53,27 @@ impl Namespace {
     ) -> Result<[u64; 2], EngineError> {
         if may_have_missed_deletions {
             self.fence_migrations(|each| Some(each.run_id) == run_id);
-        } else if let Some(migrations) = self.ledger.timeline.lock().get_open_migrations() {
-            // The entries of its queued rows already apply to every source.
-            migrations.retain(|each| Some(each.run_id) != run_id || each.is_closing);
+        } else {
+            self.remove_complete_migration(run_id).await?;
         }
         self.remove_fenced_migrations(may_have_missed_deletions).await
+    }
+
+    /// Unlists `run_id`, unless it is fenced. The entries of its queued rows already apply to every
+    /// source, but its trims, moves and TTLs have no restore entries (K7).
+    async fn remove_complete_migration(&self, run_id: Option<u64>) -> Result<(), EngineError> {
+        let last_batch = self.wait_for_queued_writes().await?;
+        let mut timeline = self.ledger.timeline.lock();
+        let Some(migrations) = timeline.get_open_migrations() else { return Ok(()) };
+        let is_complete =
+            |each: &mut OpenMigration| Some(each.run_id) == run_id && !each.is_closing;
+        if migrations.extract_if(.., is_complete).count() > 0
+            && self.published.may_have_snapshot()
+            && !is_bug_planted("migration_keeps_snapshots_restorable")
+        {
+            timeline.raise_floor_batch(last_batch);
+        }
+        Ok(())
     }
 
     /// Ends all runs, and raises the migration floor if there is one. The result is that of

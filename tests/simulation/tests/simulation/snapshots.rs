@@ -210,6 +210,26 @@ fn restore_is_refused_across_a_migration_that_may_have_missed_deletes() {
     check_scenario(create_churn_parameters(1), migrate_after_snapshot);
 }
 
+async fn mirror_trim_after_snapshot(world: Arc<World>) {
+    let (mut client, tool) = start_cluster(&world).await;
+    let mirror = "IMPORT h 0 MIRROR MIGRATION 1 NODELETES REPLACE";
+    run_commands(&mut client, &format!("TIERKV INGEST OPENMIGRATION 0 1 1; {mirror} a 1 b 1"))
+        .await;
+    let earlier_id = tool.create_snapshot().await.unwrap();
+    run_commands(&mut client, &format!("{mirror} b 1; TIERKV INGEST CLOSEMIGRATION 0 1")).await;
+    let later_id = tool.create_snapshot().await.unwrap();
+    // A source without a time is still accepted, and a repeated step changes nothing.
+    run_commands(&mut client, "IMPORT h 0 MERGE b 2; TIERKV INGEST CLOSEMIGRATION 0 1").await;
+    assert!(restore_snapshot(&world, earlier_id, false).await.unwrap_err().contains("migration"));
+    restore_snapshot(&world, later_id, false).await.unwrap();
+}
+
+#[test]
+fn restore_is_refused_across_the_rows_of_a_complete_migration() {
+    let bug = "migration_keeps_snapshots_restorable";
+    check_rule(bug, Parameters::new(1), mirror_trim_after_snapshot);
+}
+
 /// Damages the run between two snapshots, which holds an ERASE, and drops it.
 async fn repair_between_snapshots(world: Arc<World>) {
     let (mut client, tool) = start_cluster(&world).await;
