@@ -115,6 +115,10 @@ impl Namespace {
             self.writer.resume_evaluation();
             return Err(EngineError::Timeout("the check of a drop's client"));
         }
+        if self.ledger.is_tracking_writes() {
+            // The drop's batch then shows that it follows the start of each tracked import (L9).
+            self.queue_filler_record();
+        }
         if !is_bug_planted("drop_keeps_unflushed_rows") {
             let Ok(result) = timeout(FLUSH_TIMEOUT, self.flush_memtable()).await else {
                 self.writer.resume_evaluation();

@@ -142,6 +142,11 @@ pub fn import_files(
         .transpose()?;
     let result = (tracker.iter())
         .try_for_each(|tracker| ensure_write_tracking(tracker, options, &mut state))
+        .and_then(|()| match tracker.is_none() && options.undo_flushall {
+            // Without a job, no owner knows which drops follow the start.
+            true => state.check_generations(&sender.owners, options),
+            false => Ok(()),
+        })
         .and_then(|()| tokio::runtime::Handle::current().block_on(sources.copy_sources()))
         .and_then(|()| send_files(options, &target, &mut sender, &mut state));
     let is_unavailable = |error: &anyhow::Error| {

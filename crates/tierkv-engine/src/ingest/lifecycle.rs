@@ -188,8 +188,7 @@ impl Namespace {
                     .iter()
                     .any(|each| each.batch == manifest.last_batch)
             {
-                let slots = self.engine.get_cluster_record().get_slot_map().get_slots(self.id);
-                self.writer.queue_filler_record(*slots.start());
+                self.queue_filler_record();
             }
             self.flush_memtable().await?;
         }
@@ -208,6 +207,12 @@ impl Namespace {
             ignores_drops: source.ignores_flushall,
         };
         Ok(self.publish_change(Change::BeginIngest { ingest, cleared_through_batch }).await?)
+    }
+
+    /// Makes the next flush include a batch that is not published yet.
+    pub(crate) fn queue_filler_record(&self) {
+        let slots = self.engine.get_cluster_record().get_slot_map().get_slots(self.id);
+        self.writer.queue_filler_record(*slots.start());
     }
 
     /// Continues the ingest that a former owner opened.

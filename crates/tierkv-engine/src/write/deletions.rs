@@ -232,6 +232,16 @@ impl Transaction<'_> {
         )
     }
 
+    /// Returns whether a FLUSHALL, or a drop of `key`, may have followed the start of import `job_id`.
+    pub fn is_cleared_during_import(&self, key: Key<'_>, job_id: u64) -> bool {
+        let ledger = self.deletions.ledger;
+        let Ok(import) = ledger.get_tracked_import(job_id, self.get_time_ms()) else { return true };
+        let create_source = |batch| Source { last_batch: Some(batch), ..Source::default() };
+        // A drop adds a batch of its own while an import is tracked (J1).
+        ledger.is_cleared_since(create_source(import.first_batch - 1), u64::MAX)
+            || ledger.is_dropped_since(key, create_source(import.first_batch), u64::MAX)
+    }
+
     /// A malformed entry counts as one from `first_batch` on.
     fn has_entry_since(&self, entry_key: Key<'_>, first_batch: u64) -> bool {
         self.get(entry_key).is_some_and(|record| {

@@ -91,8 +91,10 @@ fn import_row(
         && row
             .job_id
             .is_some_and(|job_id| keyspace.transaction.may_have_expired_during_import(key, job_id));
-    // The write since the start of the import may be the ERASE.
+    let is_cleared = |job_id| keyspace.transaction.is_cleared_during_import(key, job_id);
     let source = Source {
+        ignores_flushall: row.ignores_flushall && !row.job_id.is_some_and(is_cleared),
+        // The write since the start of the import may be the ERASE.
         restore_before_ms: row.restore_before_ms.filter(|_| !is_written),
         ..get_source(&row)
     };

@@ -121,6 +121,26 @@ fn write_while_a_plain_import_copies_its_input_wins() {
 }
 
 #[test]
+fn undo_flushall_undoes_no_drop_or_flushall_after_the_start() {
+    let (mut fixture, text) = (Fixture::start(), "key,v\nearlier:1,new\nlater:1,new\n");
+    fixture.run_tool("drop --prefix earlier: --apply");
+    for options in [" --undo-flushall --replace-concurrent-writes", " --undo-flushall"] {
+        let (code, errors) = run_plain_import_after(&mut fixture, options, text, |fixture| {
+            fixture.run_tool("drop --prefix later: --apply");
+        });
+        assert_eq!(code, Some(1), "{errors}");
+        fixture.assert_hash("later:1", "");
+    }
+    fixture.assert_hash("earlier:1", "v=new");
+    let (code, errors) =
+        run_plain_import_after(&mut fixture, " --undo-flushall", text, |fixture| {
+            fixture.run_command("FLUSHALL");
+        });
+    assert_eq!(code, Some(1), "{errors}");
+    assert_eq!(fixture.run_command("DBSIZE"), redis::Value::Int(0));
+}
+
+#[test]
 fn plain_import_that_is_killed_before_its_first_row_keeps_the_writes_since_its_first_start() {
     let fixture = Fixture::start();
     let import = fixture.start_piped_import("- --format csv");

@@ -1,0 +1,25 @@
+# `import --undo-flushall` undid a drop that followed its start
+
+- ID: 0.3/leads-4
+- State: fixed, with the two limits below
+- Found by: an independent model tester who followed the leads of other reports
+- Test: `undo_flushall_undoes_no_drop_or_flushall_after_the_start` in `crates/tierkv/tests/process/bulk/resuming.rs`
+
+## Symptom
+
+While an import undid the drop of one table, an operator dropped another that the export also held. Both commands exited 0, and all 200 keys of the second table were back.
+
+## Cause
+
+`IGNOREFLUSH` ignored every drop and `FLUSHALL`, and neither adds the entries of L9.
+
+## Fix
+
+A row with a job ignores only those that precede the job's first batch. A drop has no batch, so it now flushes a filler record while an import is tracked. Comparing times instead would need a margin for clock skew, within which a drop just before the import could not be undone.
+
+A drop that already holds a namespace's writes when the import registers there counts as earlier.
+With `--replace-concurrent-writes` there is no job. The import then compares the generations from its start: it writes nothing after a drop that precedes its first row, but only reports a later one, with status 1.
+
+## Cost
+
+A drop beside a plain import commits and flushes one more batch while writes wait.
