@@ -333,6 +333,7 @@ fn count_rows(
         Value::Int(-2) => Ok(RowOutcome::Flushed),
         Value::Int(-3) => Ok(RowOutcome::Expired),
         Value::Int(-4) => Ok(RowOutcome::Withheld),
+        Value::Int(-5) => Ok(RowOutcome::Unmerged),
         Value::ServerError(error) => Err(describe_error(error)),
         _ => Err("the reply to IMPORT is malformed".to_owned()),
     };

@@ -13,6 +13,8 @@ pub enum RowOutcome {
     Expired,
     /// It would have replaced a write since the start of the import.
     Withheld,
+    /// Its key is unchanged, because it has an element that the ledger drops from the row.
+    Unmerged,
     /// The row ran in an earlier attempt, and its reply has been erased.
     Unknown,
 }
@@ -26,6 +28,7 @@ pub struct ImportSummary {
     pub(super) flushed_row_count: u64,
     expired_row_count: u64,
     withheld_row_count: u64,
+    unmerged_row_count: u64,
     unknown_row_count: u64,
     pub(super) deleted_field_count: u64,
     /// An export may hold rows that were written after the deletes that drop them.
@@ -34,9 +37,15 @@ pub struct ImportSummary {
 
 impl From<BuildSummary> for ImportSummary {
     fn from(
-        BuildSummary { row_count, deleted_row_count, deleted_field_count }: BuildSummary,
+        BuildSummary { row_count, deleted_row_count, deleted_field_count, unmerged_row_count }: BuildSummary,
     ) -> Self {
-        Self { row_count, deleted_row_count, deleted_field_count, ..Self::default() }
+        Self {
+            row_count,
+            deleted_row_count,
+            deleted_field_count,
+            unmerged_row_count,
+            ..Self::default()
+        }
     }
 }
 
@@ -48,6 +57,7 @@ impl ImportSummary {
         self.flushed_row_count += other.flushed_row_count;
         self.expired_row_count += other.expired_row_count;
         self.withheld_row_count += other.withheld_row_count;
+        self.unmerged_row_count += other.unmerged_row_count;
         self.unknown_row_count += other.unknown_row_count;
         self.deleted_field_count += other.deleted_field_count;
     }
@@ -61,6 +71,7 @@ impl ImportSummary {
             RowOutcome::Deleted => self.deleted_row_count += 1,
             RowOutcome::Flushed => self.flushed_row_count += 1,
             RowOutcome::Withheld => self.withheld_row_count += 1,
+            RowOutcome::Unmerged => self.unmerged_row_count += 1,
             RowOutcome::Unknown => self.unknown_row_count += 1,
             RowOutcome::Expired => self.expired_row_count += 1,
         }
@@ -82,6 +93,12 @@ impl ImportSummary {
             "{} rows were not imported, because their keys were written after the import started; to \
              replace those writes, import the rows again with --replace-concurrent-writes",
             self.withheld_row_count
+        );
+        ensure!(
+            self.unmerged_row_count == 0,
+            "{} rows were not imported, because their keys have a field or member that was deleted since \
+             the source time and written again; an import without --bulk merges such rows, except lists",
+            self.unmerged_row_count
         );
         ensure!(
             !self.has_uncertain_deletes || self.count_deletions() == 0,

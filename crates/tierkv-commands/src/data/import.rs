@@ -3,9 +3,9 @@
 //! Invariant: it reports no deletion to the keyspace, even if it removes a key or fields. Otherwise
 //! one row would drop the later rows of its own source.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tierkv_format::collection::CollectionView;
+use tierkv_format::collection::{CollectionView, Entry};
 use tierkv_format::hash::{HashEditor, HashEntry, HashView};
 use tierkv_format::ledger::MIRROR_IDS;
 use tierkv_format::record::MAX_VALUE_BYTES;
@@ -29,6 +29,8 @@ pub enum ImportOutcome {
     Expired,
     /// The row would change a key that was written since the start of its import.
     Withheld,
+    /// The row is a list with a deleted element that the key still has, so the key is unchanged.
+    Unmerged,
 }
 
 impl ImportOutcome {
@@ -39,6 +41,7 @@ impl ImportOutcome {
             Self::Cleared => -2,
             Self::Expired => -3,
             Self::Withheld => -4,
+            Self::Unmerged => -5,
         }
     }
 }
@@ -315,7 +318,23 @@ impl<'a> ImportRow<'a> {
         Ok(false)
     }
 
-    /// Writes the row, without the fields at `dropped_indexes` (ascending) of [`Self::list_fields`].
+    /// Returns the key's record if it may have dropped fields that the row must keep. A mirror copies
+    /// a later state than that of the key.
+    fn load_rewritten_row(
+        &self,
+        keyspace: &mut dyn Keyspace,
+        kind: RecordKind,
+        dropped_indexes: &[usize],
+    ) -> CommandResult<OldValue> {
+        if dropped_indexes.is_empty() || self.mirror_id.is_some() || !self.replaces_fields() {
+            return Ok(OldValue(None));
+        }
+        let current = keyspace.get(self.key);
+        current.as_ref().map_or(Ok(()), |record| check_record(record.view()))?;
+        Ok(OldValue(current.filter(|record| record.get_kind() == kind)))
+    }
+
+    /// Writes the row. The fields at `dropped_indexes` (ascending) of [`Self::list_fields`] keep their state.
     pub fn write_row(
         &self,
         keyspace: &mut dyn Keyspace,
@@ -350,8 +369,26 @@ impl<'a> ImportRow<'a> {
             let expiry = Expiry { key_ms: self.expiry_ms, ..Expiry::NEVER };
             keyspace.put(self.key, kind, expiry, self.operands.get(0));
         } else {
-            let update = collection
-                .filter_members(|index, _| dropped_indexes.binary_search(&index).is_err())?;
+            let (mut entries, mut dropped_members) = (Vec::<Entry<'_>>::new(), BTreeSet::new());
+            for (index, entry) in collection.iter().enumerate() {
+                match dropped_indexes.binary_search(&index) {
+                    Ok(_) => _ = dropped_members.insert(entry?.bytes),
+                    Err(_) => entries.push(entry?),
+                }
+            }
+            let current = self.load_rewritten_row(keyspace, kind, dropped_indexes)?;
+            if let Some(record) = current.view() {
+                for entry in CollectionView::from_record(record)?.iter() {
+                    let entry = entry?;
+                    match dropped_members.contains(entry.bytes) {
+                        // The row does not show at which index that element belongs.
+                        true if kind == RecordKind::List => return Ok(ImportOutcome::Unmerged),
+                        true => entries.push(Entry::new(kind, entry.bytes, entry.get_score())),
+                        false => {}
+                    }
+                }
+            }
+            let update = collection.replace_members(entries);
             keyspace.apply_update(self.key, kind, self.expiry_ms, update, None)?;
         }
         Ok(ImportOutcome::Written { dropped_field_count: dropped_indexes.len() })
@@ -364,6 +401,7 @@ impl<'a> ImportRow<'a> {
     ) -> CommandResult<ImportOutcome> {
         let old = OldValue(if self.mode == Mode::Merge { keyspace.get(self.key) } else { None });
         old.view().map_or(Ok(()), check_record)?;
+        let current = self.load_rewritten_row(keyspace, RecordKind::Hash, dropped_indexes)?;
         let (field_count, now_ms) = (self.fields.get_count(), keyspace.get_time_ms());
         let mut editor = HashEditor::new(old.get_hash()?, field_count);
         for entry in self.removed_fields.list_entries() {
@@ -371,10 +409,11 @@ impl<'a> ImportRow<'a> {
         }
         let mut is_changed = field_count == 0 || self.removed_fields.get_count() > 0;
         for (index, entry) in self.fields.list_entries().enumerate() {
-            let entry = entry?;
-            if entry.expiry_ms.is_none_or(|expiry_ms| expiry_ms > now_ms)
-                && dropped_indexes.binary_search(&index).is_err()
-            {
+            let entry = match dropped_indexes.binary_search(&index) {
+                Ok(_) => current.get_hash()?.get_entry(entry?.field)?,
+                Err(_) => Some(entry?).filter(|each| each.expiry_ms.is_none_or(|ms| ms > now_ms)),
+            };
+            if let Some(entry) = entry {
                 editor.set_field(entry)?;
                 is_changed = true;
             }

@@ -31,6 +31,8 @@ pub struct BuildSummary {
     pub row_count: u64,
     pub deleted_row_count: u64,
     pub deleted_field_count: u64,
+    /// The rows that are omitted, because their key has a field or member that the ledger drops from them.
+    pub unmerged_row_count: u64,
 }
 
 /// An ingest for which [`crate::Namespace::begin_ingest`] has returned [`super::IngestState::Open`].
@@ -175,10 +177,11 @@ impl IngestBuilder {
         Ok(())
     }
 
+    /// Also returns the result of [`Tree::find_rewritten_rows`].
     async fn find_deleted_data<'a>(
         &mut self,
         records: &[RecordRef<'a>],
-    ) -> Result<Vec<(usize, DeletedData<'a>)>, IngestError> {
+    ) -> Result<(Vec<(usize, DeletedData<'a>)>, BTreeSet<usize>), IngestError> {
         let ingest = self.tree.get_open_ingest().ok_or(IngestError::Closed)?;
         let source = Source {
             last_batch: self.source_batch,
@@ -192,18 +195,22 @@ impl IngestBuilder {
         let deadline = Instant::now() + RunBuilder::RETRY_TIMEOUT;
         loop {
             source.check_floor_batch(self.manifest.get_floor_batch())?;
-            match self
-                .tree
-                .find_deleted_data(
-                    &self.ledger_key,
-                    ingest.cutoff_ms,
-                    self.source_batch,
-                    self.included_batch.map_or(0, |(batch, _)| batch),
-                    records.iter().copied(),
-                    &positions,
-                )
-                .await
-            {
+            let read = async {
+                let deleted = self
+                    .tree
+                    .find_deleted_data(
+                        &self.ledger_key,
+                        ingest.cutoff_ms,
+                        self.source_batch,
+                        self.included_batch.map_or(0, |(batch, _)| batch),
+                        records.iter().copied(),
+                        &positions,
+                    )
+                    .await?;
+                let rewritten_indexes = self.tree.find_rewritten_rows(records, &deleted).await?;
+                Ok((deleted, rewritten_indexes))
+            };
+            match read.await {
                 Err(VerifyError::Read(error))
                     if !error.is_damage() && Instant::now() < deadline => {}
                 Err(VerifyError::Read(_)) if read_count < MAX_DAMAGED_READ_COUNT => read_count += 1,
@@ -220,7 +227,8 @@ impl IngestBuilder {
         }
         let blocks = [Bytes::from(std::mem::take(&mut self.buffer))];
         let records = Vec::from_iter(BlockRecords::new(&blocks));
-        let mut deleted = self.find_deleted_data(&records).await?.into_iter().peekable();
+        let (deleted, rewritten_indexes) = self.find_deleted_data(&records).await?;
+        let mut deleted = deleted.into_iter().peekable();
         for (index, record) in records.into_iter().enumerate() {
             let Some((_, data)) = deleted.next_if(|(deleted_index, _)| *deleted_index == index)
             else {
@@ -233,6 +241,10 @@ impl IngestBuilder {
                 self.summary.deleted_row_count += 1;
                 continue;
             };
+            if rewritten_indexes.contains(&index) {
+                self.summary.unmerged_row_count += 1;
+                continue;
+            }
             let remainder = remove_fields(record, &fields).map_err(VerifyError::from)?;
             if remainder.get_kind().is_value() {
                 self.summary.row_count += 1;

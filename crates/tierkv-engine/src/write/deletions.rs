@@ -120,8 +120,8 @@ impl Namespace {
 }
 
 impl Writer {
-    /// Appends to `read_keys` the field entries that the loaded `inputs` show to be needed, and
-    /// returns their count. A second call adds none.
+    /// Appends to `read_keys` the field entries that the loaded `inputs` show to be needed, and their
+    /// rows. It returns their count. A second call adds none.
     pub(super) fn add_field_entry_keys(
         &self,
         request: &mut WriteRequest,
@@ -139,6 +139,8 @@ impl Writer {
                 cutoff_ms,
             ) {
                 record_probe("engine.import_loads_field_entries");
+                // A deleted field may have been written again.
+                request.read_keys.push(row.key.clone());
                 request.read_keys.extend(row.list_names().map(|name| {
                     let entry_key = self
                         .context

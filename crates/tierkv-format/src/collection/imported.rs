@@ -37,20 +37,8 @@ impl CollectionView<'_> {
         }
     }
 
-    /// Encodes the members for whose index and bytes `is_kept` returns true.
-    pub fn filter_members(
-        &self,
-        is_kept: impl Fn(usize, &[u8]) -> bool,
-    ) -> Result<ValueUpdate, FormatError> {
-        let mut entries = Vec::with_capacity(self.get_member_count());
-        for (index, entry) in self.iter().enumerate() {
-            entries.extend(Some(entry?).filter(|entry| is_kept(index, entry.bytes)));
-        }
-        Ok(self.replace_members(entries))
-    }
-
     /// Encodes `entries` with the kind and the seed of this collection.
-    pub(crate) fn replace_members(&self, entries: Vec<Entry<'_>>) -> ValueUpdate {
+    pub fn replace_members(&self, entries: Vec<Entry<'_>>) -> ValueUpdate {
         encode_collection(self.get_kind(), self.layout.seed, entries)
     }
 }

@@ -13,7 +13,7 @@ use tierkv_format::segment::{
     is_frame_intact,
 };
 use tierkv_format::{
-    DroppedPrefix, FormatError, OwnedKey, Position, RecordKind, RecordRef, SegmentInfo,
+    DroppedPrefix, FormatError, OwnedKey, Position, Record, RecordKind, RecordRef, SegmentInfo,
     get_position_slot,
 };
 use tierkv_runtime::instrument::is_bug_planted;
@@ -111,6 +111,56 @@ impl Tree {
         }));
         deleted.sort_by_key(|(index, _)| *index);
         Ok(deleted)
+    }
+
+    /// Calls `visit` with each element of `deleted`, and the record below the ingest for its key in `records`.
+    pub(super) async fn visit_current_records(
+        &self,
+        records: &[RecordRef<'_>],
+        deleted: &[&(usize, DeletedData<'_>)],
+        mut visit: impl FnMut(usize, &DeletedData<'_>, Option<RecordRef<'_>>) -> Result<(), FormatError>,
+    ) -> Result<(), VerifyError> {
+        let tree = self.select_runs(self.get_runs_below_ingest().iter(), None);
+        let keys = Vec::from_iter(deleted.iter().map(|(index, _)| records[*index].get_key()));
+        let mut visited_count = 0;
+        while visited_count < keys.len() {
+            for current in tree.find_first_records(&keys[visited_count..]).await? {
+                let (index, data) = deleted[visited_count];
+                visit(*index, data, current.as_ref().map(Record::view))?;
+                visited_count += 1;
+                yield_if_due(records[*index].get_length()).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the indexes of the `records` whose key has a field of `deleted` at the start of the ingest.
+    pub async fn find_rewritten_rows(
+        &self,
+        records: &[RecordRef<'_>],
+        deleted: &[(usize, DeletedData<'_>)],
+    ) -> Result<BTreeSet<usize>, VerifyError> {
+        let start_ms = self.ingest.map_or(0, |ingest| ingest.start_ms);
+        let is_live = |expiry_ms: Option<u64>| expiry_ms.is_none_or(|ms| ms >= start_ms);
+        let deleted = Vec::from_iter(deleted.iter().filter(|(_, data)| *data != DeletedData::Row));
+        let mut indexes = BTreeSet::new();
+        self.visit_current_records(records, &deleted, |index, data, current| {
+            if let (DeletedData::Fields(fields), Some(current)) = (data, current)
+                && current.get_kind() == records[index].get_kind()
+                && is_live(current.get_expiry_ms())
+            {
+                let (fields, elements) = (BTreeSet::from_iter(fields), list_elements(current)?);
+                if elements
+                    .iter()
+                    .any(|each| fields.contains(&each.name) && is_live(each.expiry_ms))
+                {
+                    indexes.insert(index);
+                }
+            }
+            Ok(())
+        })
+        .await?;
+        Ok(indexes)
     }
 
     /// Returns whether `record`, a row of a restore, lacks `data`, or has it only as it was written again

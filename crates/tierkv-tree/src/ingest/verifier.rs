@@ -14,7 +14,7 @@ use tierkv_format::{
     ClusterRecord, Feature, FormatError, IngestInfo, Key, KeyHasher, ObjectInfo, Position, Record,
     RecordKind, RecordRef, RunIndex, SegmentId, SegmentInfo, SegmentKind,
 };
-use tierkv_runtime::{TaskClass, yield_if_due};
+use tierkv_runtime::TaskClass;
 use tierkv_store::Priority;
 
 use super::{DeletedData, IngestChange};
@@ -237,21 +237,13 @@ impl IngestVerifier {
             return Ok(false);
         }
         let records = Vec::from_iter(BlockRecords::new(blocks));
-        let tree = tree.select_runs(tree.get_runs_below_ingest().iter(), None);
-        let keys = Vec::from_iter(deleted.iter().map(|(index, _)| records[*index].get_key()));
-        let mut checked_count = 0;
-        while checked_count < keys.len() {
-            for current in tree.find_first_records(&keys[checked_count..]).await? {
-                let (index, data) = &deleted[checked_count];
-                if !Tree::keeps_deletion(records[*index], data, current.as_ref().map(Record::view))?
-                {
-                    return Ok(false);
-                }
-                checked_count += 1;
-                yield_if_due(records[*index].get_length()).await;
-            }
-        }
-        Ok(true)
+        let mut keeps_all = true;
+        tree.visit_current_records(&records, &Vec::from_iter(deleted), |index, data, current| {
+            keeps_all &= Tree::keeps_deletion(records[index], data, current)?;
+            Ok(())
+        })
+        .await?;
+        Ok(keeps_all)
     }
 
     #[inline]

@@ -124,13 +124,13 @@ fn import_drops_removed_members_but_not_trimmed_ones() {
         fixture.run_commands(&["SADD erased a", "SADD emptied a"]);
         fixture.run_export();
         fixture.run_commands(&["ZREM {a}zset b", "ZPOPMAX {a}zset", "ZREMRANGEBYRANK {a}zset 0 0"]);
-        fixture.run_commands(&["SREM {a}set a", "RPOP {a}list", "LTRIM {a}trimmed 0 0"]);
-        fixture.run_commands(&["ERASE erased", "SPOP emptied"]);
+        fixture.run_commands(&["SREM {a}set a", "LPOP {a}list", "LTRIM {a}trimmed 0 0"]);
+        fixture.run_commands(&["LREM {a}list 0 a", "ERASE erased", "SPOP emptied"]);
         let output = fixture.run_import(&fixture.list_import_variants("export")[variant_index]);
-        assert_eq!(output, format_summary(4, 2, 5));
+        assert_eq!(output, format_summary(4, 2, 6));
         fixture.assert_members("{a}zset", "a=-inf c=1e300");
         fixture.assert_members("{a}set", "b c");
-        fixture.assert_members("{a}list", "b c");
+        fixture.assert_members("{a}list", "c");
         fixture.assert_members("{a}trimmed", "a b c");
         assert_eq!(fixture.run_command("EXISTS erased emptied"), Value::Int(0));
         fixture.assert_ttls();
@@ -142,7 +142,7 @@ fn import_whose_rows_lose_all_fields_and_members_fails() {
     let fixture = Fixture::start();
     fixture.run_commands(&["HSET hash a 1", "RPUSH list a a"]);
     fixture.run_export();
-    fixture.run_commands(&["HDEL hash a", "LPOP list"]);
+    fixture.run_commands(&["HDEL hash a", "LPOP list 2"]);
     for arguments in fixture.list_import_variants("export") {
         fixture.assert_import_fails(&arguments, "2 of 2 rows were dropped");
     }
@@ -368,4 +368,24 @@ fn migrated_hyperloglog_keeps_counting_like_its_source() {
             );
         }
     }
+}
+
+#[test]
+fn import_keeps_the_fields_and_members_that_were_deleted_and_written_again() {
+    let fixture = Fixture::start_with_collections();
+    fixture.run_command("HSET hash a 1 b 1 c 1");
+    fixture.run_export();
+    fixture.run_commands(&["SREM {a}set a b", "SADD {a}set a d", "ZREM {a}zset a b"]);
+    fixture.run_commands(&["ZADD {a}zset 7 a 8 c", "LREM {a}list 1 a", "LTRIM {a}trimmed 0 0"]);
+    fixture.run_commands(&["HDEL hash a b", "HSET hash a 2 c 2"]);
+    let read_keys = || {
+        ["{a}set", "{a}zset", "{a}list", "{a}trimmed"]
+            .map(|key| read_members(&mut connect(&fixture.cluster), key))
+    };
+    fixture.assert_bulk_import_fails("export", "4 rows were not imported");
+    assert_eq!(read_keys(), ["a c d", "a=7.0 c=8.0 d=inf", "b c a", "a b c"]);
+    fixture.assert_hash("hash", "a=2 c=2");
+    fixture.assert_import_fails("export", "1 rows were not imported");
+    assert_eq!(read_keys(), ["a c", "a=7.0 c=1e300 d=inf", "b c a", "a b c"]);
+    fixture.assert_hash("hash", "a=2 c=1");
 }
