@@ -22,6 +22,8 @@ pub(crate) fn rename_key(
         context.keyspace.put_copy(destination_key, record.get_expiry(), record);
         context.delete_key();
         context.keyspace.record_move(context.arguments.get(1), destination_key);
+    } else if may_replace {
+        context.keep_value(context.arguments.get(1), &source);
     }
     match may_replace {
         true => writer.write_ok(),

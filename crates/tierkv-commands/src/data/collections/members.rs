@@ -74,15 +74,20 @@ pub(super) fn move_member(
 ) -> CommandResult {
     let source = context.load_target(context.arguments.get(1), RecordKind::Set)?;
     let destination = context.load_target(context.arguments.get(2), RecordKind::Set)?;
-    if !source.old.is_present() {
-        writer.write_integer(0);
-        return Ok(());
-    }
-    let (source_set, destination_set) = (source.get_collection()?, destination.get_collection()?);
+    let source_set = source.get_collection()?;
+    // With an absent source, Valkey ignores the type of the destination.
+    let destination_set =
+        if source.old.is_present() { destination.get_collection()? } else { source_set };
     let entry = Entry::new(RecordKind::Set, context.arguments.get(3), 0.0);
     let is_member = source_set.find_entry(entry)?.is_some();
     writer.write_integer(is_member.into());
-    if !is_member || source.key == destination.key {
+    if source.key == destination.key {
+        if is_member {
+            context.keep_value(source.key, &source.old);
+        }
+        return Ok(());
+    } else if !is_member {
+        context.record_field_deletions([entry.bytes]);
         return Ok(());
     }
     let [mut removal, mut insertion] = [source_set, destination_set].map(CollectionEditor::new);

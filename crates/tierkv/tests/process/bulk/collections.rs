@@ -389,3 +389,13 @@ fn import_keeps_the_fields_and_members_that_were_deleted_and_written_again() {
     assert_eq!(read_keys(), ["a c", "a=7.0 c=1e300 d=inf", "b c a", "a b c"]);
     fixture.assert_hash("hash", "a=2 c=1");
 }
+
+#[test]
+fn import_keeps_a_member_deleted_that_smove_found_absent() {
+    let fixture = Fixture::start_with_collections();
+    fixture.run_export();
+    fixture.run_tool("drop --prefix {a} --apply");
+    fixture.run_commands(&["SMOVE {a}set {a}other a", "SADD {a}set c", "SMOVE {a}set {a}other b"]);
+    fixture.run_import("export --undo-flushall");
+    assert_eq!(read_members(&mut connect(&fixture.cluster), "{a}set"), "c");
+}

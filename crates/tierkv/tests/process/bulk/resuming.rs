@@ -141,6 +141,20 @@ fn undo_flushall_undoes_no_drop_or_flushall_after_the_start() {
 }
 
 #[test]
+fn move_to_the_same_key_counts_as_a_write_during_an_import() {
+    let (mut fixture, text) = (Fixture::start(), "key,v\nhash,imported\nset,imported\n");
+    fixture.run_command("HSET hash v written");
+    fixture.run_command("SADD set member");
+    std::thread::sleep(CLOCK_TICK);
+    let (_, errors) = run_plain_import_after(&mut fixture, " --replace", text, |fixture| {
+        fixture.run_command("RENAME hash hash");
+        fixture.run_command("SMOVE set set member");
+    });
+    assert!(errors.contains("2 rows were not imported"), "{errors}");
+    fixture.assert_hash("hash", "v=written");
+}
+
+#[test]
 fn plain_import_that_is_killed_before_its_first_row_keeps_the_writes_since_its_first_start() {
     let fixture = Fixture::start();
     let import = fixture.start_piped_import("- --format csv");
