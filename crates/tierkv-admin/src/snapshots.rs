@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
@@ -9,11 +10,17 @@ use tierkv_engine::{
     ClusterSettings, IngestError, MAX_MANUAL_SNAPSHOT_COUNT, read_head, retry_read,
 };
 use tierkv_format::{Barrier, Manifest, NamespaceId};
+use tokio::time::timeout;
 
 use crate::Admin;
 use crate::owners::{CONCURRENT_STEP_COUNT, Owners, run_phase};
 
 const CONCURRENT_READ_COUNT: usize = 128;
+/// The creation of a snapshot fails if it ends this long after the time in its ID.
+const CREATION_TIMEOUT_MS: u64 = 600_000;
+/// From this age on, an incomplete snapshot has no creator that can succeed, also with clock skew.
+const ABANDONED_AGE_MS: u64 = CREATION_TIMEOUT_MS + 60_000;
+const CLEANUP_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct SnapshotInfo {
@@ -68,25 +75,43 @@ impl Admin {
 
     /// Takes a snapshot with every write that was acknowledged before the call, and returns its ID.
     pub async fn create_snapshot(&self, owners: &dyn Owners) -> Result<u64> {
+        let read_time_ms =
+            || retry_read(|| async { Ok(self.store.read_validated_time_ms().await?) });
+        // This precedes the listing, so a snapshot that counts as abandoned was incomplete at that age.
+        let start_ms = read_time_ms().await?;
         let mut manual = self.list_snapshots().await?;
         manual.retain(|snapshot| !snapshot.is_scheduled);
         if manual.len() >= MAX_MANUAL_SNAPSHOT_COUNT {
             // Interrupted commands leave these, and nothing can use them.
-            for snapshot in
-                Vec::from_iter(manual.extract_if(.., |each| each.missing_namespace_count > 0))
-            {
+            let is_abandoned = |each: &mut SnapshotInfo| {
+                each.missing_namespace_count > 0
+                    && start_ms.saturating_sub(each.id) > ABANDONED_AGE_MS
+            };
+            for snapshot in Vec::from_iter(manual.extract_if(.., is_abandoned)) {
                 self.delete_snapshot(owners, snapshot.id).await?;
             }
         }
         ensure!(manual.len() < MAX_MANUAL_SNAPSHOT_COUNT, IngestError::SnapshotLimit);
-        let now_ms =
-            retry_read(|| async { Ok(self.store.read_validated_time_ms().await?) }).await?;
+        let now_ms = read_time_ms().await?;
         // The ID of a scheduled snapshot is a whole second.
         let is_free =
             |id: &u64| !id.is_multiple_of(1000) && manual.iter().all(|each| each.id != *id);
         let id = (now_ms..).find(is_free).expect("few IDs are in use");
-        self.send_to_all(owners, "Flushing", "SNAPSHOT", &[id]).await?;
-        Ok(id)
+        let create = async {
+            self.send_to_all(owners, "Flushing", "SNAPSHOT", &[id]).await?;
+            ensure!(
+                read_time_ms().await? <= id + CREATION_TIMEOUT_MS,
+                "the snapshot took over {} s, so another command may have deleted it",
+                CREATION_TIMEOUT_MS / 1000
+            );
+            Ok(id)
+        };
+        let result = create.await;
+        if result.is_err() {
+            // What remains is deleted once it counts as abandoned.
+            let _ = timeout(CLEANUP_TIMEOUT, self.delete_snapshot(owners, id)).await;
+        }
+        result
     }
 
     pub async fn delete_snapshot(&self, owners: &dyn Owners, id: u64) -> Result<()> {

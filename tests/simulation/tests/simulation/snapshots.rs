@@ -191,6 +191,36 @@ fn snapshots_delay_no_erasure() {
     check_rule("erasure_passes_snapshot", parameters, erase_keys_of_snapshots);
 }
 
+async fn create_beside_incomplete_snapshot(world: Arc<World>) {
+    let (mut client, tool) = start_cluster(&world).await;
+    for _ in 0..3 {
+        tool.create_snapshot().await.unwrap();
+    }
+    // Another command has reached only the first namespace so far.
+    let id = world.env.get_unix_ms() | 1;
+    run_commands(&mut client, &format!("TIERKV INGEST SNAPSHOT 0 {id}")).await;
+    let is_listed =
+        async || tool.admin.list_snapshots().await.unwrap().iter().any(|each| each.id == id);
+    assert!(tool.create_snapshot().await.unwrap_err().to_string().contains("4 manual"));
+    assert!(is_listed().await);
+    sleep(700 * SECOND).await;
+    assert!(is_listed().await);
+    tool.create_snapshot().await.unwrap();
+    assert!(!is_listed().await);
+}
+
+#[test]
+fn incomplete_snapshot_is_deleted_only_after_its_creator_has_timed_out() {
+    let mut parameters = Parameters { namespace_count: 2, ..Parameters::new(1) };
+    parameters.node.engine.default_settings.erasure_deadline = 86_400 * SECOND;
+    expect_success(
+        0,
+        &run_scenario(0, parameters, None, |world| {
+            SendWrapper::new(create_beside_incomplete_snapshot(world))
+        }),
+    );
+}
+
 async fn migrate_after_snapshot(world: Arc<World>) {
     let (mut client, tool) = start_cluster(&world).await;
     run_commands(&mut client, "SET a 1").await;
