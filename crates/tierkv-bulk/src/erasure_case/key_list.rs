@@ -7,7 +7,7 @@ use std::path::Path;
 use anyhow::{Context, Result, anyhow, ensure};
 use tierkv_format::record::MAX_KEY_BYTES;
 
-use crate::import::text::{MAX_ROW_BYTES as MAX_FILE_BYTES, NOT_UTF_8, open_text};
+use crate::import::text::{MAX_ROW_BYTES as MAX_FILE_BYTES, NOT_UTF_8, is_invisible, open_text};
 
 const QUOTING_HINT: &str =
     "give one key on each line, and write a key with such characters as a JSON string";
@@ -46,12 +46,6 @@ fn parse_key(line: &str) -> Result<String> {
     ensure!(!line.contains(char::REPLACEMENT_CHARACTER), NOT_UTF_8);
     ensure!(key.len() <= MAX_KEY_BYTES, "its key exceeds {MAX_KEY_BYTES} bytes");
     Ok(key)
-}
-
-fn is_invisible(character: char) -> bool {
-    character.is_control()
-        || character.is_whitespace()
-        || matches!(character, '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{2060}' | '\u{feff}')
 }
 
 #[cfg(test)]

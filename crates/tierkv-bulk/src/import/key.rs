@@ -5,6 +5,7 @@ use anyhow::{Context, Result, bail, ensure};
 
 use super::cell::{Cell, CellType};
 use super::options::Mapping;
+use super::text::is_invisible;
 
 pub struct KeyBuilder<'a> {
     mapping: &'a Mapping,
@@ -69,8 +70,8 @@ fn normalize_part(Cell { bytes, cell_type }: Cell<'_>) -> Result<&[u8]> {
         CellType::Nested => bail!("is a list or an object; expected text or a number"),
         CellType::Untyped => {
             ensure!(
-                bytes.trim_ascii().len() == bytes.len(),
-                "starts or ends with whitespace; remove it, or pass --verbatim-keys"
+                !has_invisible_padding(bytes),
+                "starts or ends with whitespace or an invisible character; remove it, or pass --verbatim-keys"
             );
             ensure!(
                 strip_zero_fraction(bytes).is_none() && !is_scientific_notation(bytes),
@@ -79,6 +80,11 @@ fn normalize_part(Cell { bytes, cell_type }: Cell<'_>) -> Result<&[u8]> {
             Ok(bytes)
         }
     }
+}
+
+fn has_invisible_padding(bytes: &[u8]) -> bool {
+    let text = String::from_utf8_lossy(bytes);
+    text.starts_with(is_invisible) || text.ends_with(is_invisible)
 }
 
 /// Returns `42` for `42.00`.
@@ -105,4 +111,21 @@ fn is_scientific_notation(text: &[u8]) -> bool {
 
 fn is_digits(text: &[u8]) -> bool {
     !text.is_empty() && text.iter().all(u8::is_ascii_digit)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn untyped_key_with_invisible_padding_is_refused() {
+        let is_accepted = |text: &str| {
+            normalize_part(Cell { bytes: text.as_bytes(), cell_type: CellType::Untyped }).is_ok()
+        };
+        for padding in [' ', '\u{a0}', '\u{200b}', '\u{202a}', '\u{3000}', '\u{feff}'] {
+            assert!(!is_accepted(&format!("1001{padding}")), "{padding:?}");
+            assert!(!is_accepted(&format!("{padding}1001")), "{padding:?}");
+        }
+        assert!(is_accepted("Zoë A"));
+    }
 }

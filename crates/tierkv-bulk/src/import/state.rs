@@ -17,7 +17,7 @@ use crate::slot_owners::OwnerMap;
 
 /// Another release may cut other chunks, whose request IDs would then skip or repeat rows.
 /// Raise the number if the chunks of some input change, or its bad rows, while the version stays.
-const RELEASE: &str = concat!(env!("CARGO_PKG_VERSION"), " (import format 3)");
+const RELEASE: &str = concat!(env!("CARGO_PKG_VERSION"), " (import format 4)");
 
 /// The cluster that receives the rows.
 pub struct Target {

@@ -11,6 +11,13 @@ pub const MAX_ROW_BYTES: usize = 64 << 20;
 pub const BUFFER_BYTES: usize = 1 << 16;
 pub const NOT_UTF_8: &str = "the text is not UTF-8; save the file as UTF-8";
 
+/// Returns whether a reader of the text would overlook `character` at the end of a key.
+pub fn is_invisible(character: char) -> bool {
+    character.is_control()
+        || character.is_whitespace()
+        || matches!(character, '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{2060}' | '\u{feff}')
+}
+
 #[derive(Clone, Copy)]
 pub enum Compression {
     Gzip,
