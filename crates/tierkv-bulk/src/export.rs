@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
 use parquet::file::metadata::KeyValue;
@@ -20,7 +20,8 @@ use tierkv_tree::{TreeConfig, TreeContext};
 use tokio::sync::Semaphore;
 
 use crate::export_manifest::{ExportManifest, ExportedFile};
-use crate::export_output::{ExportOutput, FILE_PREFIX, OutputFile};
+use crate::export_output::{ExportOutput, OutputFile};
+use crate::export_run::ExportRun;
 use crate::export_scan::{NamespaceScan, ScanState};
 use crate::snapshot_file::{COLLECTIONS_VERSION, VERSION, VERSION_KEY, encode_records};
 
@@ -70,7 +71,8 @@ pub async fn export_cluster(
         source_time_ms: read_source_time_ms(&store).await?,
         files: BTreeMap::new(),
     };
-    output.start_export().await.context("cannot export to --output")?;
+    let run =
+        ExportRun::start(output, env.next_u64()).await.context("cannot export to --output")?;
     let metadata_cache = MetadataCache::new(&env, 64 << 20);
     let context = TreeContext::new(
         env.clone(),
@@ -81,22 +83,28 @@ pub async fn export_cluster(
         TreeConfig::default(),
     );
     let reader = Arc::new(LogReader::for_many_namespaces(&context.store, Priority::Commit));
-    let (output, permits) = (Arc::new(output), Arc::new(Semaphore::new(TOTAL_PERMIT_COUNT)));
+    let (run, permits) = (Arc::new(run), Arc::new(Semaphore::new(TOTAL_PERMIT_COUNT)));
     let start_export = |namespace| {
-        let (context, reader, output, options, permits) =
-            (context.clone(), reader.clone(), output.clone(), options.clone(), permits.clone());
+        let (context, reader, run, options, permits) =
+            (context.clone(), reader.clone(), run.clone(), options.clone(), permits.clone());
         env.spawn(TaskClass::Background, async move {
-            let directory = output.get_temporary_directory();
+            let directory = run.output.get_temporary_directory();
             let scan = NamespaceScan { context, reader, namespace, directory, options, ledger_key };
-            export_namespace(&scan, &output, &permits)
+            export_namespace(&scan, &run, &permits)
                 .await
                 .with_context(|| format!("cannot export namespace {namespace}"))
         })
     };
+    let namespaces = (0..namespace_count).take_while(|_| !run.is_replaced());
     let mut exports =
-        stream::iter(0..namespace_count).map(start_export).buffer_unordered(TOTAL_PERMIT_COUNT);
+        stream::iter(namespaces).map(start_export).buffer_unordered(TOTAL_PERMIT_COUNT);
     let mut summary = ExportSummary::default();
-    while let Some((files, state)) = exports.try_next().await? {
+    while let Some(result) = exports.next().await {
+        let (files, state) = match result {
+            // The other namespaces must still delete the files that they are uploading.
+            Err(_) if run.is_replaced() => continue,
+            result => result?,
+        };
         summary.key_count += files.values().map(|file| file.row_count).sum::<u64>();
         summary.erased_key_count += state.erased_key_count;
         let start_ms = state.barrier.map_or(u64::MAX, |barrier| barrier.start_ms);
@@ -104,7 +112,7 @@ pub async fn export_cluster(
         manifest.files.extend(files);
         report_progress(namespace_count);
     }
-    output.finish_export(manifest.to_bytes()?).await?;
+    run.finish(manifest.to_bytes()?).await?;
     Ok(summary)
 }
 
@@ -118,7 +126,7 @@ async fn read_source_time_ms(store: &Store) -> Result<u64> {
 
 async fn export_namespace(
     scan: &NamespaceScan,
-    output: &ExportOutput,
+    run: &ExportRun,
     permits: &Semaphore,
 ) -> Result<(BTreeMap<String, ExportedFile>, ScanState)> {
     let head = retry_read(|| read_head(&scan.context.store, scan.namespace)).await?;
@@ -127,7 +135,7 @@ async fn export_namespace(
     drop(head);
     let _permit = permits.acquire_many(permit_count.min(MAX_PERMIT_COUNT) as u32).await?;
     let mut writer = NamespaceWriter {
-        output,
+        run,
         namespace: scan.namespace,
         writer: None,
         row_count: 0,
@@ -143,7 +151,7 @@ async fn export_namespace(
 
 /// Writes the files of one namespace.
 pub struct NamespaceWriter<'a> {
-    output: &'a ExportOutput,
+    run: &'a ExportRun,
     namespace: NamespaceId,
     /// The unfinished file, which the next two fields describe.
     writer: Option<ArrowWriter<OutputFile>>,
@@ -162,7 +170,7 @@ impl NamespaceWriter<'_> {
                     .set_compression(Compression::SNAPPY)
                     .set_statistics_enabled(EnabledStatistics::None);
                 self.writer.insert(ArrowWriter::try_new(
-                    self.output.create_file()?,
+                    self.run.output.create_file()?,
                     batch.schema(),
                     Some(properties.build()),
                 )?)
@@ -174,7 +182,9 @@ impl NamespaceWriter<'_> {
         }
         self.has_collection |= records.iter().any(|record| record.get_kind().is_collection());
         self.row_count += records.len() as u64;
-        if writer.bytes_written() + writer.in_progress_size() >= self.output.get_max_file_bytes() {
+        if writer.bytes_written() + writer.in_progress_size()
+            >= self.run.output.get_max_file_bytes()
+        {
             self.finish_file().await?;
         }
         Ok(())
@@ -186,17 +196,13 @@ impl NamespaceWriter<'_> {
             if std::mem::take(&mut self.has_collection) { COLLECTIONS_VERSION } else { VERSION };
         writer.append_key_value_metadata(KeyValue::new(VERSION_KEY.into(), version.to_owned()));
         let output = writer.into_inner()?;
-        let name = match self.files.len() {
-            0 => format!("{FILE_PREFIX}{:05}.parquet", self.namespace),
-            index => format!("{FILE_PREFIX}{:05}-{index:06}.parquet", self.namespace),
-        };
         let file = ExportedFile {
             length: output.hasher.count(),
             blake3: output.hasher.finalize().to_string(),
             row_count: std::mem::take(&mut self.row_count),
             snapshot: None,
         };
-        self.output.save_file(&name, output).await?;
+        let name = self.run.save_file(self.namespace, self.files.len(), output).await?;
         self.files.insert(name, file);
         Ok(())
     }

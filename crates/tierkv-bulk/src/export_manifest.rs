@@ -76,12 +76,13 @@ impl ExportManifest {
 
     /// Returns `None` if `directory` has no manifest.
     pub fn read_from_directory(directory: &Path) -> Result<Option<Self>> {
+        let path = directory.join(MANIFEST_NAME);
+        // The store can apply an upload of the marker after its deletion.
         ensure!(
-            !directory.join(INCOMPLETE_MARKER).try_exists()?,
+            path.try_exists()? || !directory.join(INCOMPLETE_MARKER).try_exists()?,
             "{} holds an export that did not finish",
             directory.display()
         );
-        let path = directory.join(MANIFEST_NAME);
         let parse_manifest = || Self::from_bytes(&std::fs::read(&path)?);
         let manifest = path.try_exists()?.then(parse_manifest).transpose();
         manifest.with_context(|| format!("cannot read {}", path.display()))

@@ -4,14 +4,13 @@ use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
+use bytes::Bytes;
 use tempfile::NamedTempFile;
 use tierkv_engine::retry_read;
 use tierkv_store::{Priority, Store, StoreError};
 
 use crate::durable_file::write_durably;
-use crate::export_manifest::{INCOMPLETE_MARKER, MANIFEST_NAME};
 
-pub const FILE_PREFIX: &str = "namespace-";
 /// An object is uploaded from memory in one request, so a larger namespace gets several.
 const MAX_OBJECT_BYTES: usize = 64 << 20;
 const MAX_UPLOAD_COUNT: usize = 8;
@@ -45,42 +44,21 @@ impl Write for OutputFile {
 }
 
 impl ExportOutput {
-    /// Marks the output as incomplete. It must be empty, or hold only an export that did not finish.
-    pub(crate) async fn start_export(&self) -> Result<()> {
-        let mut names = self.list_names().await?;
-        let has_marker = names.extract_if(.., |name| name == INCOMPLETE_MARKER).count() > 0;
-        let is_own = |name: &String| {
-            name == MANIFEST_NAME
-                || name.starts_with(".tmp")
-                || (name.starts_with(FILE_PREFIX) && name.ends_with(".parquet"))
-        };
-        ensure!(names.iter().all(|name| has_marker && is_own(name)), "it is not empty");
-        match has_marker {
-            true => self.remove_files(&names).await,
-            false => {
-                self.write_file(INCOMPLETE_MARKER, b"The export has not finished.\n".into()).await
-            }
-        }
-    }
-
-    pub(crate) async fn finish_export(&self, manifest: Vec<u8>) -> Result<()> {
-        self.write_file(MANIFEST_NAME, manifest).await?;
-        self.remove_files(&[INCOMPLETE_MARKER.into()]).await
-    }
-
-    async fn list_names(&self) -> Result<Vec<String>> {
+    pub(crate) async fn list_names(&self, prefix: &str) -> Result<Vec<String>> {
         match self {
             Self::Directory(directory) => {
                 std::fs::create_dir_all(directory)?;
-                directory
-                    .read_dir()?
-                    .map(|entry| Ok(entry?.file_name().to_string_lossy().into()))
-                    .collect()
+                let names = (directory.read_dir()?)
+                    .map(|entry| Ok(entry?.file_name().to_string_lossy().into()));
+                let mut names: Vec<String> = names.collect::<Result<_>>()?;
+                names.retain(|name| name.starts_with(prefix));
+                Ok(names)
             }
             Self::Bucket(store) => {
-                let entries =
-                    retry_read(|| async { Ok(store.list_all("", Priority::Compaction).await?) })
-                        .await?;
+                let entries = retry_read(|| async {
+                    Ok(store.list_all(prefix, Priority::Compaction).await?)
+                })
+                .await?;
                 Ok(entries
                     .into_iter()
                     .map(|entry| entry.key)
@@ -90,10 +68,15 @@ impl ExportOutput {
         }
     }
 
-    async fn remove_files(&self, names: &[String]) -> Result<()> {
+    pub(crate) async fn remove_files(&self, names: &[String]) -> Result<()> {
         match self {
             Self::Directory(directory) => {
-                names.iter().try_for_each(|name| std::fs::remove_file(directory.join(name)))?;
+                for name in names {
+                    match std::fs::remove_file(directory.join(name)) {
+                        Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
+                        result => result?,
+                    }
+                }
                 Ok(std::fs::File::open(directory)?.sync_all()?)
             }
             Self::Bucket(store) => {
@@ -109,24 +92,21 @@ impl ExportOutput {
         }
     }
 
-    async fn write_file(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
-        let (store, bytes) = match self {
-            Self::Directory(directory) => return write_durably(&directory.join(name), &bytes),
-            Self::Bucket(store) => (store, bytes::Bytes::from(bytes)),
-        };
-        for _ in 0..MAX_UPLOAD_COUNT {
-            let upload = || async {
-                match store.create(name, bytes.clone(), Priority::Compaction).await {
-                    Err(StoreError::Damaged { .. }) => Ok(false),
-                    result => Ok(result.map(|()| true)?),
-                }
-            };
-            if retry_read(upload).await? {
-                return Ok(());
+    /// Returns false if an object `name` has other bytes, possibly from a damaged upload.
+    async fn try_write_file(&self, name: &str, bytes: &Bytes) -> Result<bool> {
+        let store = match self {
+            Self::Directory(directory) => {
+                return write_durably(&directory.join(name), bytes).map(|()| true);
             }
-            self.remove_files(&[name.into()]).await?;
-        }
-        Err(StoreError::Damaged { key: name.into() }.into())
+            Self::Bucket(store) => store,
+        };
+        let upload = || async {
+            match store.create(name, bytes.clone(), Priority::Compaction).await {
+                Err(StoreError::Damaged { .. }) => Ok(false),
+                result => Ok(result.map(|()| true)?),
+            }
+        };
+        Ok(retry_read(upload).await?)
     }
 
     pub(crate) fn create_file(&self) -> Result<OutputFile> {
@@ -138,9 +118,28 @@ impl ExportOutput {
         Ok(OutputFile { file, buffer: Vec::new(), hasher: blake3::Hasher::new() })
     }
 
-    /// `output` is from [`Self::create_file`].
+    /// Replaces the object `name` if it has other bytes, as long as `check_replacement` succeeds.
+    pub(crate) async fn write_file<F: Future<Output = Result<()>>>(
+        &self,
+        name: &str,
+        bytes: Bytes,
+        check_replacement: impl Fn() -> F,
+    ) -> Result<()> {
+        for _ in 0..MAX_UPLOAD_COUNT {
+            if self.try_write_file(name, &bytes).await? {
+                return Ok(());
+            }
+            check_replacement().await?;
+            self.remove_files(&[name.into()]).await?;
+        }
+        Err(StoreError::Damaged { key: name.into() }.into())
+    }
+
+    /// `output` is from [`Self::create_file`]. No other export may use `name`.
     pub(crate) async fn save_file(&self, name: &str, output: OutputFile) -> Result<()> {
-        let Some(file) = output.file else { return self.write_file(name, output.buffer).await };
+        let Some(file) = output.file else {
+            return self.write_file(name, output.buffer.into(), || async { Ok(()) }).await;
+        };
         file.as_file().sync_all()?;
         file.persist(self.get_temporary_directory().join(name))?;
         Ok(())

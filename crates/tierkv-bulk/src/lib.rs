@@ -7,6 +7,7 @@ mod erasure_case;
 mod export;
 mod export_manifest;
 mod export_output;
+mod export_run;
 mod export_scan;
 mod generate;
 mod import;

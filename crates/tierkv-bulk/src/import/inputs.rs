@@ -14,7 +14,9 @@ use super::parquet_source::count_export_rows;
 use super::state::Target;
 use super::table_formats::{refuse_enclosing_table, refuse_transaction_log};
 use super::text::{Compression, open_decompressed, verify_utf_16};
-use crate::export_manifest::{ExportManifest, ExportedSnapshot, MANIFEST_NAME, compute_checksum};
+use crate::export_manifest::{
+    ExportManifest, ExportedSnapshot, INCOMPLETE_MARKER, MANIFEST_NAME, compute_checksum,
+};
 
 /// A column whose value is in a directory name of the form `name=value`.
 #[derive(Debug)]
@@ -196,7 +198,7 @@ fn list_directory(root: &Path, options: &ImportOptions) -> Result<Vec<PathBuf>> 
             if is_hidden && !name.contains('=') {
                 entries.skip_current_dir();
             }
-        } else if name == MANIFEST_NAME {
+        } else if name == MANIFEST_NAME || name == INCOMPLETE_MARKER {
             read_complete_manifest(entry.path().parent().unwrap_or(root))?;
         } else if !is_hidden && Some(entry.file_name()) != options.state_file.file_name() {
             paths.push(entry.into_path());

@@ -220,3 +220,14 @@ fn export_of_a_backup_at_the_same_location_restores_nothing_deleted() {
         assert_eq!(run_import(&fixture, "export --undo-flushall"), format_summary(1, 1, 1));
     }
 }
+
+#[test]
+fn export_with_a_manifest_is_imported_despite_a_late_marker() {
+    let fixture = Fixture::start();
+    fixture.run_command("HSET key v exported");
+    fixture.run_export();
+    fixture.write_file("export/INCOMPLETE", "The export has not finished.\n");
+    fixture.run_command("HSET key v later");
+    fixture.run_import("export");
+    fixture.assert_hash("key", "v=exported");
+}
