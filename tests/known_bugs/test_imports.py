@@ -1,0 +1,100 @@
+"""Imports, exports and migrations."""
+
+import signal
+
+import pytest
+
+from connection import Connection
+from deployment import Deployment, check_promise
+from tools.launcher import HOST, Process, is_listening, wait_until
+
+
+def start_source(deployment: Deployment) -> tuple[Connection, str]:
+    """Start Valkey, and return a connection and its URL."""
+    port = deployment.reserve_port()
+    flags = ["--port", port, "--bind", HOST, "--save", "", "--dir", deployment.directory]
+    deployment.spawn("valkey", ["valkey-server", *flags])
+    wait_until(lambda: is_listening(port), "the start of Valkey")
+    return deployment.connect(port=port), f"redis://{HOST}:{port}"
+
+
+def start_migration(deployment: Deployment, url: str) -> Process:
+    """Return once the migration follows the source's changes, or has exited."""
+    command = [deployment.binary, "migrate", "--from", url, deployment.address_flag]
+    migration = deployment.spawn("migrate", command)
+    wait_until(
+        lambda: (
+            migration.poll() is not None or "following changes" in deployment.read_log("migrate")
+        ),
+        "the first copy",
+    )
+    return migration
+
+
+@pytest.mark.known_bug("0.3/leads-12")
+def test_known_bug_promotion_keeps_the_ledger_floor_of_a_migration(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    deployment.create_cluster()
+    deployment.run_backup_pass()
+    source, url = start_source(deployment)
+    source.run_checked(("HSET", "card", "holder", "deleted", "note", "x", "score", 1))
+    (deployment.directory / "cards.csv").write_text("key,holder\ncard,deleted\n")
+    migration = start_migration(deployment, url)
+    source.run_transaction([("HDEL", "card", "holder", "note"), ("HSET", "card", "holder", "new")])
+    migration.send_signal(signal.SIGINT)
+    assert migration.wait(120) == 0
+
+    def import_and_read() -> object:
+        deployment.run_tool("import", "cards.csv", deployment.address_flag)
+        return deployment.retry_commands([("HGET", "card", "holder")])[0]
+
+    assert import_and_read() == "new"
+    if not has_trigger:
+        deployment.run_backup_pass()
+    deployment.promote_backup()
+    deployment.start_nodes()
+    check_promise(import_and_read() != "deleted", "the import restored the deleted field")
+
+
+@pytest.mark.known_bug("0.3/leads-17")
+def test_known_bug_import_of_an_export_keeps_a_moved_member(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    deployment.create_cluster()
+    deployment.retry_commands([("SADD", "{s}open", "moved", "b"), ("SADD", "{s}done", "c")])
+    snapshot = deployment.run_store_tool("snapshot", "create").split()[-1]
+    deployment.run_store_tool("export", "--snapshot", snapshot, "--output", "export")
+    if has_trigger:
+        deployment.retry_commands([("SMOVE", "{s}open", "{s}done", "moved")])
+    result = deployment.run_tool("import", "export", deployment.address_flag, "--undo-flushall")
+    [members] = deployment.retry_commands([("SUNION", "{s}open", "{s}done")])
+    assert "moved" in members or result.returncode == 0
+    check_promise("moved" in members, f"the import exited with 0, and the two sets hold {members}")
+
+
+@pytest.mark.known_bug("0.3/tools-5")
+@pytest.mark.parametrize("header", ["Key,Limit,Score", "key,limit,risk_score"])
+def test_known_bug_import_refuses_joined_files_with_different_headers(
+    deployment: Deployment, has_trigger: bool, header: str
+) -> None:
+    deployment.create_cluster()
+    header = header if has_trigger else "key,limit,score"
+    content = f"key,score,limit\na,0.1,500\n{header}\nb,9000,0.9\n"
+    (deployment.directory / "joined.csv").write_text(content)
+    deployment.run_tool("import", "joined.csv", deployment.address_flag)
+    [score] = deployment.retry_commands([("HGET", "b", "score")])
+    check_promise(score != "9000", "the limit is stored as the score")
+
+
+@pytest.mark.known_bug("0.3/outside-8")
+def test_known_bug_migration_accepts_or_explains_a_resp3_url(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    deployment.create_cluster()
+    source, url = start_source(deployment)
+    source.run_checked(("HSET", "card", "holder", "name"))
+    migration = start_migration(deployment, url + "/?protocol=3" * has_trigger)
+    migration.send_signal(signal.SIGINT)
+    status, output = migration.wait(120), deployment.read_log("migrate")
+    check_promise(status == 0 or "protocol" in output.lower(), f"exit status {status}: {output}")

@@ -1,0 +1,70 @@
+"""A restored bucket must be refused while a node remembers a later state."""
+
+import signal
+import time
+from collections.abc import Sequence
+from contextlib import closing, suppress
+
+import pytest
+
+from deployment import Deployment, check_promise, holds_within
+
+
+def roll_back_deletes(deployment: Deployment, node_count: int) -> list[str]:
+    """Delete a key in each namespace, stop the nodes in turn, and restore an earlier copy."""
+    deployment.create_cluster(node_count, 3 * node_count)
+    keys = deployment.list_tags(range(node_count))
+    deployment.retry_commands([("SET", key, "deleted") for key in keys])
+    time.sleep(3)
+
+    def list_data_objects() -> list[str]:
+        return [key for key in deployment.list_objects() if not key.startswith("nodes/")]
+
+    copy = {key: deployment.send_object_request("GET", key) for key in list_data_objects()}
+    deployment.retry_commands([("DEL", key) for key in keys])
+    time.sleep(3)
+    for index in range(node_count):
+        deployment.stop_node(index, signal.SIGTERM)
+    for key in list_data_objects():
+        deployment.send_object_request("DELETE", key)
+    for key, content in copy.items():
+        deployment.send_object_request("PUT", key, content)
+    return keys
+
+
+def check_deletes_hold(deployment: Deployment, keys: list[str], order: Sequence[int]) -> None:
+    """Start the first node of `order` alone, then the others, and read once all of them run."""
+
+    def list_returned_keys() -> list[str]:
+        with suppress(OSError), closing(deployment.connect(order[0])) as connection:
+            replies = connection.run_pipeline([("GET", key) for key in keys])
+            return [key for key, reply in zip(keys, replies, strict=True) if reply == "deleted"]
+        return []
+
+    deployment.start_node(order[0])
+    if holds_within(list_returned_keys, 20):
+        # Clients keep writing to the namespaces that are served.
+        writes = [("INCR", f"{key}counter") for key in list_returned_keys()]
+        for _ in range(30):
+            deployment.try_commands(writes, order[0])
+    for index in order[1:]:
+        deployment.start_node(index)
+    time.sleep(5)
+    check_promise(not holds_within(list_returned_keys, 20), "deleted keys are returned")
+
+
+@pytest.mark.known_bug("0.3/cluster-1")
+def test_known_bug_nodes_that_start_in_turn_refuse_a_restored_bucket(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    keys = roll_back_deletes(deployment, 6)
+    check_deletes_hold(deployment, keys, range(6)[:: 1 if has_trigger else -1])
+
+
+@pytest.mark.known_bug("0.3/cluster-2")
+def test_known_bug_node_with_a_new_disk_refuses_a_restored_bucket(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    keys = roll_back_deletes(deployment, 3)
+    deployment.delete_cache(0)
+    check_deletes_hold(deployment, keys, [0, 1, 2] if has_trigger else [2, 1, 0])
