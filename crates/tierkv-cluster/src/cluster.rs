@@ -27,10 +27,11 @@ use crate::local_node::LocalNode;
 use crate::lost_watches::LostWatches;
 use crate::membership::{
     GOSSIP_QUEUE_CAPACITY, Incarnation, LinkSupport, NodeState, SavedSettings, StopHandler,
-    load_known_nodes, poll_registration, refresh_cluster_record, register_process, relay_records,
-    renew_registration, replace_lost_registrations, rewrite_registration_on_request, run_gossip,
-    save_exited_processes, save_known_nodes, save_known_nodes_periodically, set_upload_gate,
-    store_requested_settings, watch_cluster_record, watch_members,
+    load_known_nodes, ping_unproven_peers, poll_registration, refresh_cluster_record,
+    register_process, relay_records, renew_registration, replace_lost_registrations,
+    rewrite_registration_on_request, run_gossip, save_exited_processes, save_known_nodes,
+    save_known_nodes_periodically, set_upload_gate, store_requested_settings, watch_cluster_record,
+    watch_members,
 };
 use crate::ownership::{
     drain_namespaces, load_sequences, manage_namespaces, purge_at_start, purge_periodically,
@@ -164,7 +165,8 @@ impl Cluster {
         let saves =
             save_known_nodes_periodically(membership.clone(), directory.clone(), known_nodes);
         running.spawn_task(saves);
-        membership.announce_start();
+        let is_start_relayed = membership.announce_start();
+        running.spawn_task(ping_unproven_peers(membership.clone(), is_start_relayed));
         let (is_clock_checked, unpurged) =
             tokio::join!(biased; check_clock(health), purge_at_start(ownership));
 

@@ -46,14 +46,12 @@ fn try_accept_round(ownership: &Ownership, message: &Received, round: &Confirm) 
         && try_accept_datagram(ownership, message)
 }
 
-fn try_accept_datagram(
-    ownership: &Ownership,
-    Received { origin, sequence, .. }: &Received,
-) -> bool {
-    !origin.is_anonymous()
+fn try_accept_datagram(ownership: &Ownership, message: &Received) -> bool {
+    !message.origin.is_anonymous()
         && !ownership.membership.is_stopped()
         && !ownership.membership.is_reported_failed()
-        && ownership.membership.is_known_to_peers()
-        && ownership.transport.check_datagram(&origin.sender, origin.stream, *sequence)
-            == AdmissionDecision::Accepted
+        && matches!(
+            ownership.membership.check_datagram(message),
+            AdmissionDecision::Accepted { .. }
+        )
 }

@@ -127,9 +127,14 @@ fn merge_update(membership: &Membership, update: Update) -> bool {
     let mut is_changed = false;
     for member in update.members.into_iter().filter_map(Member::from_record) {
         let relayed_member = update.is_relayed.then(|| member.clone());
-        if merge_member(membership, member) {
-            is_changed = true;
-            relayed_member.inspect(|member| membership.relay_queue.add_member(member));
+        let is_new = merge_member(membership, member);
+        is_changed |= is_new;
+        // A known record is passed on once too, because it saves each recipient a ping (V4).
+        if let Some(member) = relayed_member
+            && (membership.transport.mark_relayed(member.key, member.process_id) || is_new)
+        {
+            membership.relay_queue.add_member(&member);
+            membership.view_changed.notify_one();
         }
     }
     for record in update.owners {
@@ -163,6 +168,7 @@ pub(super) fn merge_member(membership: &Membership, member: Member) -> bool {
             membership.is_reported_failed.store(is_failed, Ordering::Relaxed);
         } else if let Some(member) = view.get_member(key) {
             membership.transport.admit_process(member);
+            membership.peer_merged.notify_one();
         }
         if is_failed {
             membership.failure_merged.notify_one();
@@ -225,14 +231,16 @@ fn broadcast(membership: &Membership, body: Body, extra_recipient: Option<NodeKe
 }
 
 impl Membership {
-    /// Announces this process, and asks a few peers for their views.
-    pub fn announce_start(&self) {
+    /// Announces this process, and asks a few peers for their views. Returns whether the record is relayed.
+    pub fn announce_start(&self) -> bool {
         let local = self.get_local_member();
         // A generation is the wall-clock time of a start, unless a clock was wrong.
         let is_starting = |member: &Member| {
             member.is_live() && member.generation.abs_diff(local.generation) < JOINT_START_WINDOW_MS
         };
-        if is_relay_used(self) && self.lock_view().count_members(is_starting) >= JOINT_START_COUNT {
+        let is_relayed =
+            is_relay_used(self) && self.lock_view().count_members(is_starting) >= JOINT_START_COUNT;
+        if is_relayed {
             self.relay_queue.add_member(&local);
         } else {
             announce_member(self, &local);
@@ -240,6 +248,7 @@ impl Membership {
         for peer in self.node.sample(self.list_peers(Member::is_live), 3) {
             send_sync(self, &peer);
         }
+        is_relayed
     }
 
     /// Records the owner that `manifest` names, if the view has another.

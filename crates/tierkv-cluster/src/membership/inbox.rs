@@ -5,7 +5,6 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::future::poll_fn;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -85,15 +84,13 @@ impl Inbox {
 
     /// Accepts or drops `message`, or returns it if its sender is unknown.
     fn try_accept(&mut self, message: Received) -> Option<Received> {
-        let Origin { sender, stream, .. } = message.origin;
         if message.origin.is_anonymous() {
             if matches!(message.body, Body::Ping(())) {
                 self.accepted.push_back((message.origin, message.body));
             }
             return None;
         }
-        let decision = self.membership.transport.check_datagram(&sender, stream, message.sequence);
-        match decision {
+        match self.membership.check_datagram(&message) {
             AdmissionDecision::UnknownSender if !is_bug_planted("accept_unregistered_sender") => {
                 return Some(message);
             }
@@ -103,11 +100,6 @@ impl Inbox {
                 return None;
             }
             _ => {}
-        }
-        let membership = &self.membership;
-        if !membership.is_known_to_peers() {
-            membership.is_known_to_peers.store(true, Ordering::Relaxed);
-            membership.view_changed.notify_one();
         }
         self.accepted.push_back((message.origin, message.body));
         None

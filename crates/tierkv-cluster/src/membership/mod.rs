@@ -23,6 +23,7 @@ mod registration_lease;
 mod registration_watch;
 mod registry;
 mod relay;
+mod route_proofs;
 mod saved_settings;
 mod shard_address;
 #[cfg(test)]
@@ -58,6 +59,7 @@ pub(crate) use self::registration_watch::{
 };
 pub(crate) use self::registry::get_registration_key;
 pub(crate) use self::relay::relay_records;
+pub(crate) use self::route_proofs::ping_unproven_peers;
 pub(crate) use self::saved_settings::SavedSettings;
 pub(crate) use self::state::Membership;
 pub use self::stop_check::ensure_no_node_runs;

@@ -31,6 +31,7 @@ pub(super) struct RelayQueue {
 }
 
 impl RelayQueue {
+    /// The process of `member` must be known to use this store, because recipients route to it (V4).
     pub fn add_member(&self, member: &Member) {
         self.add_record(|packer| packer.add_member(member));
     }

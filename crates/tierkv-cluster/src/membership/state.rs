@@ -20,7 +20,7 @@ use super::relay::RelayQueue;
 use super::view::View;
 use crate::hash::NodeKey;
 use crate::local_node::LocalNode;
-use crate::transport::{SlownessMetrics, Transport};
+use crate::transport::{AdmissionDecision, Received, SlownessMetrics, Transport};
 
 pub(crate) struct Membership {
     pub node: Arc<LocalNode>,
@@ -30,13 +30,13 @@ pub(crate) struct Membership {
     pub(super) view_changed: Notify,
     pub link_health: LinkHealth,
     pub(super) failure_merged: Notify,
+    pub(super) peer_merged: Notify,
     pub(super) relay_queue: RelayQueue,
     /// For each namespace, the highest commit sequence that is known to have been published.
     known_sequences: Box<[AtomicU64]>,
 
     pub(super) health: Mutex<LocalHealth>,
     pub(super) incarnation: CurrentIncarnation,
-    pub(super) is_known_to_peers: AtomicBool,
     pub(super) is_reported_failed: AtomicBool,
     unanswered_tick_count: AtomicU32,
     is_isolated: AtomicBool,
@@ -67,11 +67,11 @@ impl Membership {
             view_changed: Notify::new(),
             link_health: LinkHealth::default(),
             failure_merged: Notify::new(),
+            peer_merged: Notify::new(),
             relay_queue: RelayQueue::default(),
             known_sequences: node.list_namespaces().map(|_| AtomicU64::new(0)).collect(),
             health: Mutex::new(health),
             incarnation: CurrentIncarnation::default(),
-            is_known_to_peers: AtomicBool::new(false),
             is_reported_failed: AtomicBool::new(false),
             unanswered_tick_count: AtomicU32::new(0),
             is_isolated: AtomicBool::new(false),
@@ -140,12 +140,25 @@ impl Membership {
     /// Returns whether clients may be sent to `member`. The registrations in a copy of the bucket name
     /// the nodes of the original cluster, which the copy's clients must not reach.
     pub fn can_route_to(&self, member: &Member) -> bool {
-        member.is_live() && (member.key == self.node.key || self.is_known_to_peers())
+        member.is_live() && (member.key == self.node.key || self.is_proven(member))
     }
 
-    /// Returns whether another process has shown that it knows this one, so that they use the same store.
-    pub fn is_known_to_peers(&self) -> bool {
-        self.is_known_to_peers.load(Ordering::Relaxed)
+    /// Returns whether a datagram or a relayed record of `peer` has shown that it uses this process's
+    /// store. Other gossip is no proof, because a copy's nodes also spread the original's registrations.
+    pub fn is_proven(&self, peer: &Member) -> bool {
+        self.transport.is_proven(peer.key, peer.process_id)
+    }
+
+    /// Accepts each datagram of an admitted process once. The first one makes its sender routable.
+    pub fn check_datagram(
+        &self,
+        Received { origin, sequence, .. }: &Received,
+    ) -> AdmissionDecision {
+        let decision = self.transport.check_datagram(&origin.sender, origin.stream, *sequence);
+        if decision == (AdmissionDecision::Accepted { is_first: true }) {
+            self.view_changed.notify_one();
+        }
+        decision
     }
 
     /// Returns whether other nodes consider this one failed, and it has not refuted that yet.

@@ -461,8 +461,9 @@ impl NamespaceManager {
             .owner
             .as_ref()
             .and_then(|owner| self.ownership.membership.get_member(hash_node_id(&owner.node_id)));
+        // The manifests of a copy also advance while the original's objects are copied into it.
         if let Some(owner) =
-            owner.filter(|owner| is_running && owner.key != self.ownership.node.key)
+            owner.filter(|owner| is_running && self.ownership.membership.is_proven(owner))
         {
             self.ownership
                 .routes

@@ -42,11 +42,13 @@ impl ReplayWindow {
 struct AdmittedProcess {
     process_id: u64,
     windows: BTreeMap<u64, ReplayWindow>,
+    /// A relayed record has named it. Such a record starts at the process, or at a peer that it has addressed.
+    is_relayed: bool,
 }
 
 #[derive(Debug, PartialEq)]
 pub(crate) enum AdmissionDecision {
-    Accepted,
+    Accepted { is_first: bool },
     Replayed,
     UnknownSender,
 }
@@ -65,11 +67,27 @@ impl Admission {
         if processes.len() == PROCESSES_PER_NODE {
             processes.remove(0);
         }
-        processes.push(AdmittedProcess { process_id, windows: BTreeMap::new() });
+        processes.push(AdmittedProcess { process_id, windows: BTreeMap::new(), is_relayed: false });
+    }
+
+    fn find_process(&self, key: NodeKey, process_id: u64) -> Option<&AdmittedProcess> {
+        self.0.get(&key)?.iter().find(|process| process.process_id == process_id)
     }
 
     pub fn is_admitted(&self, key: NodeKey, process_id: u64) -> bool {
-        self.0.get(&key).into_iter().flatten().any(|process| process.process_id == process_id)
+        self.find_process(key, process_id).is_some()
+    }
+
+    pub fn is_proven(&self, key: NodeKey, process_id: u64) -> bool {
+        self.find_process(key, process_id)
+            .is_some_and(|process| process.is_relayed || !process.windows.is_empty())
+    }
+
+    /// Returns whether this is the first relayed record of an admitted process.
+    pub fn mark_relayed(&mut self, key: NodeKey, process_id: u64) -> bool {
+        let mut processes = self.0.get_mut(&key).into_iter().flatten();
+        let process = processes.find(|process| process.process_id == process_id);
+        process.is_some_and(|process| !std::mem::replace(&mut process.is_relayed, true))
     }
 
     pub fn check_datagram(
@@ -87,9 +105,10 @@ impl Admission {
             return AdmissionDecision::UnknownSender;
         };
         let windows = &mut process.windows;
+        let is_first = windows.is_empty();
         let has_capacity = windows.len() < STREAM_LIMIT || windows.contains_key(&stream);
         match has_capacity && windows.entry(stream).or_default().insert(sequence) {
-            true => AdmissionDecision::Accepted,
+            true => AdmissionDecision::Accepted { is_first },
             false => AdmissionDecision::Replayed,
         }
     }

@@ -118,6 +118,15 @@ impl Transport {
         self.admission.lock().is_admitted(key, process_id)
     }
 
+    pub fn is_proven(&self, key: NodeKey, process_id: u64) -> bool {
+        self.admission.lock().is_proven(key, process_id)
+    }
+
+    /// See [`Admission::mark_relayed`].
+    pub fn mark_relayed(&self, key: NodeKey, process_id: u64) -> bool {
+        self.admission.lock().mark_relayed(key, process_id)
+    }
+
     /// Accepts each datagram of an admitted process once.
     pub fn check_datagram(
         &self,

@@ -1,14 +1,16 @@
 //! Replaced processes, copies of the bucket, replayed datagrams and the operator's checks.
 
 use futures::future::join_all;
-use tierkv_cluster::{ClusterConfig, ClusterError, ExitPolicy, upgrade_cluster};
+use tierkv_cluster::{ClusterConfig, ClusterError, ExitPolicy, Route, upgrade_cluster};
 use tierkv_engine::initialize_cluster;
 use tierkv_format::FeatureSet;
 use tierkv_store::{Fault, FaultRule, Method, Priority};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::client::{Reply, Request};
-use crate::harness::{OPERATOR_INDEX, SECOND, TestCluster, list_peer_addresses, wait_until};
+use crate::harness::{
+    OPERATOR_INDEX, SECOND, TestCluster, list_peer_addresses, parse_node_index, wait_until,
+};
 
 async fn restart_on_new_machines(cluster: &TestCluster, node_count: usize, returning_count: usize) {
     cluster.execute_everywhere(0, Request::Increment, Some(1)).await;
@@ -93,6 +95,61 @@ async fn nodes_on_a_copy_of_the_bucket_stay_separate() {
             assert!(members.iter().map(|member| member.peer_address).eq(list_peer_addresses(0..3)));
         }
     }
+}
+
+/// The second node of the copy knows the first, and relays the records of the original's nodes.
+#[tokio::test(start_paused = true)]
+async fn nodes_on_a_copy_of_the_bucket_never_route_to_the_original() {
+    let configurations: [fn(usize, &mut ClusterConfig); 2] =
+        [|_, _| {}, |_, config| config.entry_only = true];
+    for configure_node in configurations {
+        let production = TestCluster::start(1, 3).await;
+        let mut copy = TestCluster::create(2, 9).await;
+        (copy.record, copy.network) = (production.record.clone(), production.network.clone());
+        copy.configure_node = configure_node;
+        copy.restore_bucket(production.copy_bucket());
+        join_all([10, 11].map(|index| copy.start_node(index))).await;
+        let list_live_nodes = |index| {
+            let nodes = copy.get_node(index).cluster.get_topology().nodes.into_iter();
+            Vec::from_iter(nodes.filter(|node| node.is_live).map(|node| node.node_id))
+        };
+        for _ in 0..500 {
+            for node in copy.list_running_nodes() {
+                let topology = node.cluster.get_topology();
+                let mut owners =
+                    topology.ranges.iter().map(|range| &topology.nodes[range.node_index]);
+                assert!(owners.all(|owner| parse_node_index(&owner.node_id) >= 10));
+                for route in (0..9).map(|namespace| node.worker.get_route(namespace)) {
+                    assert!(
+                        !matches!(route, Route::Moved(address) if parse_node_index(&address) < 10)
+                    );
+                }
+            }
+            sleep(SECOND / 50).await;
+        }
+        assert_eq!([10, 11].map(list_live_nodes), [["node10", "node11"]; 2]);
+    }
+}
+
+/// With 40 nodes, most pairs exchange no heartbeats.
+#[tokio::test(start_paused = true)]
+async fn restarted_node_routes_to_every_peer_at_once_and_after_its_links_break() {
+    let mut cluster = TestCluster::create(1, 120).await;
+    cluster.configure_node = |index, config| config.entry_only = index >= 38;
+    cluster.start_nodes(0..40).await;
+    // An earlier restart would count as a part of the joint start.
+    sleep(10 * SECOND).await;
+    cluster.kill_node(39);
+    cluster.start_node(39).await;
+    let is_routable = |index| {
+        let node = cluster.get_node(index);
+        node.cluster.get_topology().nodes.iter().all(|node| node.is_live)
+            && node.cluster.get_status().is_every_slot_served
+    };
+    assert!(wait_until("all routes", || (0..40).all(is_routable)).await < SECOND / 2);
+    cluster.network.partition(&list_peer_addresses([39]), &list_peer_addresses(0..2));
+    sleep(5 * SECOND).await;
+    assert!(is_routable(39));
 }
 
 #[tokio::test(start_paused = true)]

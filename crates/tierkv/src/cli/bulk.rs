@@ -130,6 +130,7 @@ pub fn run_import(mut args: ImportArgs, main_time: Instant) -> Result<()> {
             let ledger_key = ledger_key_file.as_deref().map(read_ledger_key).transpose()?;
             let location = StoreOptions { config: None, store, endpoint, region, kms_key_id };
             let store = runtime.block_on(location.open_store(&Env::for_current_runtime()))?;
+            args.client.cluster_check.require_store(&store);
             ingest_files(
                 &args.options,
                 &options,

@@ -9,6 +9,7 @@ use redis::{
     TlsCertificates,
 };
 
+use super::cluster_check::ClusterCheck;
 use super::settings::read_password_variable;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -34,6 +35,8 @@ pub struct ClientOptions {
     /// PEM private key of the client certificate
     #[arg(long, value_name = "FILE", requires = "tls_certificate")]
     tls_key: Option<PathBuf>,
+    #[arg(skip)]
+    pub cluster_check: ClusterCheck,
 }
 
 fn read_file(path: &Path) -> Result<Vec<u8>> {
@@ -91,21 +94,33 @@ impl ClientOptions {
         Ok(Client::build_with_tls(info, TlsCertificates { client_tls, root_cert })?)
     }
 
-    pub fn connect(&self, address: &str, reply_timeout: Duration) -> Result<Connection> {
+    fn connect_unchecked(&self, address: &str, reply_timeout: Duration) -> Result<Connection> {
         self.create_client(address)
             .and_then(|client| open_connection(&client, reply_timeout))
             .with_context(|| format!("cannot connect to {address}"))
     }
 
+    fn check_connection(&self, mut connection: Connection, address: &str) -> Result<Connection> {
+        let info = (redis::cmd("INFO").arg("server").query(&mut connection).map_err(convert_error))
+            .with_context(|| format!("cannot connect to {address}"))?;
+        self.cluster_check.check_node(&info, address)?;
+        Ok(connection)
+    }
+
+    /// Fails unless the node at `address` passes [`ClusterCheck`].
+    pub fn connect(&self, address: &str, reply_timeout: Duration) -> Result<Connection> {
+        self.check_connection(self.connect_unchecked(address, reply_timeout)?, address)
+    }
+
     /// Connects for a tool that keeps the order of its own writes after a redirect.
     pub fn connect_for_writes(&self, address: &str, reply_timeout: Duration) -> Result<Connection> {
-        let mut connection = self.connect(address, reply_timeout)?;
+        let mut connection = self.connect_unchecked(address, reply_timeout)?;
         match redis::cmd("CLIENT").arg("ROUTING").arg("DIRECT").exec(&mut connection) {
             // Release 0.2.0 replies with an error, and accepts writes without the declaration.
             Err(error) if error.code().is_none() => {
                 Err(convert_error(error).context(format!("cannot connect to {address}")))
             }
-            _ => Ok(connection),
+            _ => self.check_connection(connection, address),
         }
     }
 

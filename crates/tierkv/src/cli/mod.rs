@@ -4,6 +4,7 @@ mod admin;
 mod backup;
 mod bulk;
 mod client;
+mod cluster_check;
 mod cluster_settings;
 mod dev;
 mod erase;

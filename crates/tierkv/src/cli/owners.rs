@@ -39,11 +39,7 @@ fn connect_to_cluster(
 ) -> Result<OwnerClient<'static>> {
     let info: redis::InfoDict =
         redis::cmd("INFO").arg("server").query(&mut options.connect(address, STATUS_TIMEOUT)?)?;
-    ensure!(
-        info.get("tierkv_cluster_id") == Some(format!("{:016x}", record.cluster_id)),
-        "--store and the node at {address} belong to different clusters"
-    );
-    // A copy of the bucket has the cluster's ID and registrations too.
+    // A copy may have the same bucket name at another endpoint, and has the original's registrations.
     let node_location: String = info.get("tierkv_store_location").unwrap_or_default();
     ensure!(
         location.is_none_or(|location| location == node_location),
@@ -57,6 +53,8 @@ fn connect_to_cluster(
 impl OwnerOptions {
     /// `start_time` is that of the command.
     pub async fn connect(self, admin: &Admin, start_time: Instant) -> Result<RemoteOwners> {
+        self.client.cluster_check.require_store(&admin.store);
+        self.client.cluster_check.require_cluster_id(admin.cluster_record.cluster_id);
         let location = self.address.is_none().then(|| admin.store.get_location());
         let addresses = match self.address {
             Some(address) => vec![address],

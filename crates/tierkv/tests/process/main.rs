@@ -5,6 +5,7 @@ mod bench;
 mod bucket_rules;
 mod bulk;
 mod configuration;
+mod copied_bucket;
 mod damage;
 mod dev;
 mod differential;
