@@ -206,6 +206,11 @@ pub fn list_cases() -> Vec<Case> {
         crate::overwritten_claims::OverwrittenClaims,
         crate::overwritten_claims::DEFECTS,
     ));
+    cases.extend(list_small_cases(
+        "lost heads",
+        crate::lost_heads::LostHeads,
+        crate::lost_heads::DEFECTS,
+    ));
     cases.extend(list_small_cases("streams", crate::streams::Streams, crate::streams::DEFECTS));
     cases.extend(list_small_cases("ledger", crate::ledger::Ledger, crate::ledger::DEFECTS));
     cases.extend(list_small_cases(

@@ -25,6 +25,7 @@ mod identity;
 mod ingest;
 mod init;
 mod ledger;
+mod lost_heads;
 mod overwritten_claims;
 mod ownership;
 mod pipeline;

@@ -1,14 +1,15 @@
 //! The rounds that confirm an owner's commits (M4), through the peer socket.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use async_trait::async_trait;
 use futures::StreamExt;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
 use tierkv_engine::{CommitWitnesses, Mark, Namespace};
 use tierkv_format::{NamespaceId, Term};
-use tierkv_runtime::instrument::record_probe;
+use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 
 use crate::ownership::{Ownership, WitnessPlan, end_term};
 use crate::transport::{Attempts, Body, Confirm, ConfirmEntry, MAX_MARK_COUNT, Verdict, Votes};
@@ -38,6 +39,18 @@ impl CommitWitnesses for Ownership {
             rounds.push(run_round(self, plan, namespaces));
         }
         !join_all(rounds).await.contains(&false)
+    }
+
+    async fn confirm_ownership(&self, namespace: &Arc<Namespace>) -> bool {
+        if is_bug_planted("lost_pair_replaced_without_proof") {
+            return true;
+        }
+        let round = self.confirm_epochs(std::slice::from_ref(namespace));
+        // The successor of a forgotten or superseded process need not revoke a witness.
+        join(round, self.membership.is_registered()).await == (true, true)
+            // That of a read-only owner may activate first (T4).
+            && (self.routes.get_owned(namespace.get_id()))
+                .is_some_and(|owned| !owned.is_read_only.load(SeqCst))
     }
 
     async fn end_term(&self, namespace: NamespaceId, term: &Term) -> bool {

@@ -208,6 +208,16 @@ fn ensure_not_replaced(
     }
 }
 
+impl Membership {
+    /// Returns whether a read that starts now finds the registration intact, and naming this process.
+    pub async fn is_registered(&self) -> bool {
+        let read = registry::read_registration(&self.node.store, &self.node.config.node_id);
+        read.await.is_ok_and(|registration| {
+            registration.get_member().is_some() && ensure_not_replaced(self, &registration).is_ok()
+        })
+    }
+}
+
 /// No purge reaches a replaced process, so after a pause or a long outage it must read its
 /// registration before it uploads.
 pub(crate) fn set_upload_gate(membership: &Arc<Membership>) {

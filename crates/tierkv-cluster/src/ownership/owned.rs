@@ -79,7 +79,7 @@ pub(crate) struct OwnedNamespace {
     /// Reads continue while `is_moving`.
     pub(super) keeps_serving_reads: AtomicBool,
     /// All writes are published, and no further one is accepted.
-    pub(super) is_read_only: AtomicBool,
+    pub is_read_only: AtomicBool,
     /// Why the last attempt to end the term failed.
     pub term_error: Mutex<Option<Arc<str>>>,
     pub activation_time: Instant,

@@ -11,6 +11,7 @@ mod former_processes;
 mod harness;
 mod identity;
 mod imports;
+mod lost_heads;
 mod lost_registrations;
 mod membership;
 mod moves;

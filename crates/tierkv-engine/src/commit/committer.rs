@@ -125,7 +125,8 @@ impl Committer {
         }
         let is_detaching = matches!(change, Some(AttachmentChange::End(_)));
         let has_changes = driver.upload_during(self.commit_changes(input, change)).await?;
-        driver.sequencer.record_swap(has_changes || is_detaching, Instant::now());
+        let is_other_lost = self.head.other.manifest.is_none();
+        driver.sequencer.record_swap(has_changes || is_detaching || is_other_lost, Instant::now());
         if let Some(stream) = stream {
             // If the head is lost, the other manifest must still lead a takeover to the stream.
             if !is_bug_planted("attach_in_one_manifest") {
@@ -310,8 +311,14 @@ impl Committer {
 
     async fn swap_in(&mut self, store: &Store, proposal: Manifest) -> Result<(), EngineError> {
         let namespace = &self.namespace;
+        // The successor of a release revokes no witness, so they cannot show that there is none.
+        let is_released = proposal.is_released;
+        let check = || {
+            async move { !is_released && namespace.engine.confirm_ownership(namespace).await }
+                .boxed()
+        };
         // The namespace must be fenced before the upload scopes of an unresolved swap are dropped (G1).
-        self.head = swap_manifest_in(&namespace.engine, store, &self.head, proposal)
+        self.head = swap_manifest_in(&namespace.engine, store, &self.head, proposal, Some(&check))
             .await
             .inspect_err(|_| namespace.fence())?;
         namespace.set_published_head(&self.head);

@@ -24,6 +24,9 @@ pub trait CommitWitnesses: Send + Sync {
     /// those that are superseded, and has a short timeout. It carries their marks.
     async fn confirm_epochs(&self, namespaces: &[Arc<Namespace>]) -> bool;
 
+    /// Returns whether no successor can have served `namespace` before this call (M6). It has a short timeout.
+    async fn confirm_ownership(&self, namespace: &Arc<Namespace>) -> bool;
+
     /// Returns whether `term` has ended (Q7), with a short timeout.
     async fn end_term(&self, namespace: NamespaceId, term: &Term) -> bool;
 }
@@ -52,6 +55,15 @@ impl Engine {
             namespaces.iter().zip(marks).for_each(|(each, mark)| each.record_held_mark(mark));
         }
         is_confirmed
+    }
+
+    /// Returns whether the owner of `namespace` may continue after its published manifest is lost (M6).
+    /// The store is no substitute for the witnesses, because it shows a former owner the same objects.
+    pub(super) async fn confirm_ownership(&self, namespace: &Arc<Namespace>) -> bool {
+        let witnesses = self.commit_witnesses.lock().clone();
+        let Some(witnesses) = witnesses else { return true };
+        let Some(witnesses) = witnesses.upgrade() else { return false };
+        witnesses.confirm_ownership(namespace).await && !namespace.is_fenced()
     }
 
     /// Returns once each of `namespaces`, whose batches a stream has just committed, is confirmed or fenced.

@@ -121,18 +121,19 @@ impl Namespace {
         }
     }
 
-    /// Overwrites a manifest object that has rotted, while this owner still knows its content.
+    /// Overwrites a manifest object that is corrupt, void or missing, while this owner still knows its content.
     async fn run_manifest_checks(self: Arc<Self>) {
         loop {
             sleep(self.engine.env.apply_jitter(MANIFEST_CHECK_INTERVAL)).await;
-            if let Err(error @ EngineError::Unreadable { .. }) =
-                read_head(&self.engine.store, self.id).await
-            {
-                record_probe("engine.corrupt_manifest_overwritten");
-                self.report_error("manifest check", &error, 1);
-                let _ = self.publish_barrier().await;
-                let _ = self.publish_barrier().await;
+            match read_head(&self.engine.store, self.id).await {
+                Ok(head) if head.other.manifest.is_some() => continue,
+                Err(EngineError::Store(_)) => continue,
+                Ok(_) => {}
+                Err(error) => self.report_error("manifest check", &error, 1),
             }
+            record_probe("engine.corrupt_manifest_overwritten");
+            let _ = self.publish_barrier().await;
+            let _ = self.publish_barrier().await;
         }
     }
 }

@@ -98,7 +98,10 @@ impl Head {
 }
 
 impl<M: PairedManifest> Head<M> {
-    fn from_snapshot(first: &ManifestObject<M>, second: &ManifestObject<M>) -> Option<Self> {
+    pub(super) fn from_snapshot(
+        first: &ManifestObject<M>,
+        second: &ManifestObject<M>,
+    ) -> Option<Self> {
         let get_sequence =
             |object: &ManifestObject<M>| object.manifest.as_deref().map(M::get_sequence);
         let (head, other) = if get_sequence(first) > get_sequence(second) {

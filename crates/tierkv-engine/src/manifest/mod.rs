@@ -1,6 +1,7 @@
 //! The two manifest objects of a namespace or stream: creating them, reading the head, and swapping.
 
 mod cluster_record;
+mod damaged_pair;
 mod head;
 mod init;
 mod paired;
@@ -9,6 +10,7 @@ mod swap;
 pub use cluster_record::{
     read_cluster_record, read_required_cluster_record, update_cluster_record,
 };
+pub(crate) use damaged_pair::LostParentCheck;
 pub use head::{Head, ManifestObject, read_head, read_manifest_object, read_pair_head};
 pub(crate) use init::create_enveloped;
 pub use init::initialize_cluster;

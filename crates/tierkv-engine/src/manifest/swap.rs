@@ -1,4 +1,4 @@
-//! The manifest swap: the commit point (M1-M3).
+//! The manifest swap: the commit point (M1-M3, M6).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,6 +11,7 @@ use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_store::{Condition, PutOutcome, Store};
 use tokio::time::sleep;
 
+use super::damaged_pair::{LostParentCheck, read_damaged_pair};
 use super::head::{Head, ManifestObject, read_pair_head};
 use super::paired::PairedManifest;
 use crate::backoff::Backoff;
@@ -29,20 +30,21 @@ pub(crate) async fn swap_manifest(
     parent: &Head,
     proposal: Manifest,
 ) -> Result<Head, EngineError> {
-    swap_manifest_in(engine, &engine.store, parent, proposal).await
+    swap_manifest_in(engine, &engine.store, parent, proposal, None).await
 }
 
-/// Like [`swap_manifest`], through the handle `store`.
+/// Like [`swap_manifest`], with the further parameters of [`swap_pair_in`].
 pub(crate) async fn swap_manifest_in(
     engine: &Engine,
     store: &Store,
     parent: &Head,
     mut proposal: Manifest,
+    check: Option<&LostParentCheck<'_>>,
 ) -> Result<Head, EngineError> {
     engine.adopt_features(parent.manifest.get_features());
     proposal.feature_bits = engine.get_features().to_bits();
     proposal.settings_revision = engine.get_settings_revision();
-    swap_pair_in(engine, store, parent, proposal).await.map_err(|_| EngineError::Fenced)
+    swap_pair_in(engine, store, parent, proposal, check).await.map_err(|_| EngineError::Fenced)
 }
 
 /// Like [`swap_manifest`] for any pair of objects. The error is the head that another process wrote.
@@ -51,25 +53,41 @@ pub(crate) async fn swap_pair<M: PairedManifest>(
     parent: &Head<M>,
     proposal: M,
 ) -> Result<Head<M>, Head<M>> {
-    swap_pair_in(engine, &engine.store, parent, proposal).await
+    swap_pair_in(engine, &engine.store, parent, proposal, None).await
 }
 
-/// Like [`swap_pair`], through the handle `store`.
+/// Like [`swap_pair`], through the handle `store`. Without `check`, a pair with no intact manifest
+/// leaves the swap unresolved.
 pub(crate) async fn swap_pair_in<M: PairedManifest>(
     engine: &Engine,
     store: &Store,
     parent: &Head<M>,
     mut proposal: M,
+    check: Option<&LostParentCheck<'_>>,
 ) -> Result<Head<M>, Head<M>> {
     proposal.set_version(parent.manifest.get_sequence() + 1, 0);
     parent.manifest.assert_valid_successor(&proposal);
     let id = parent.manifest.get_id().expect("reading a head checks its ID");
     let mut swap = Swap { engine, store, id, parent, proposal, nonces: Vec::new() };
-    let mut replaced = parent.other.clone();
+    let (mut replaced, mut has_replaced_void) = (parent.other.clone(), false);
     let mut backoff = Backoff::new(Duration::from_secs(1));
     loop {
-        match swap.send_requests(&replaced).await {
-            Ok(head) if swap.is_own_request(&head.manifest) => return Ok(head),
+        has_replaced_void |= replaced.manifest.is_none();
+        let result = match swap.send_requests(&replaced).await {
+            Err(error) if !matches!(error, EngineError::Store(_)) => {
+                swap.read_damaged_head(check).await.and_then(|head| head.ok_or(error))
+            }
+            result => result,
+        };
+        match result {
+            Ok(head) if swap.is_own_request(&head.manifest) => {
+                // The request may have replaced a void object of a later sequence.
+                let needs_check = has_replaced_void && head.other.manifest.is_none();
+                return match check.filter(|_| needs_check) {
+                    Some(check) if !check().await => Err(head),
+                    _ => Ok(head),
+                };
+            }
             Ok(head) if head.manifest == parent.manifest => {
                 record_probe("engine.swap_retried");
                 replaced = head.other;
@@ -102,6 +120,30 @@ impl<'a, M: PairedManifest> Swap<'a, M> {
             && self.nonces.contains(&manifest.get_nonce())
     }
 
+    /// Returns the head if the manifest in RAM determines it. If no manifest is intact and `check`
+    /// passes, that is the parent.
+    async fn read_damaged_head(
+        &self,
+        check: Option<&LostParentCheck<'_>>,
+    ) -> Result<Option<Head<M>>, EngineError> {
+        let [target, parent_object] = read_damaged_pair(self.store, self.id, self.parent).await?;
+        let head = Head::from_snapshot(&target, &parent_object);
+        if parent_object.manifest.is_some() {
+            return Ok(head);
+        }
+        let Some(check) = check else { return Ok(None) };
+        // An older manifest in the target is replaced like a void one.
+        let is_later =
+            |head: &Head<M>| head.manifest.get_sequence() >= self.proposal.get_sequence();
+        if head.as_ref().is_some_and(is_later) {
+            return Ok(head);
+        } else if !check().await {
+            return Ok(None);
+        }
+        record_probe("engine.lost_pair_replaced");
+        Ok(Some(Head { other: target, ..self.parent.clone() }))
+    }
+
     /// Returns a request that yields the new head if its reply alone proves publication (M3).
     fn create_request(
         &mut self,
@@ -116,7 +158,7 @@ impl<'a, M: PairedManifest> Swap<'a, M> {
         let condition = if is_bug_planted("no_if_match") {
             Condition::None
         } else {
-            Condition::IfMatch(replaced.etag.clone())
+            replaced.create_condition()
         };
         // Void objects can share an ETag, so a match on one does not prove that the parent is the head.
         let is_match_conclusive =

@@ -19,7 +19,7 @@ use crate::backoff::Backoff;
 use crate::commit::{Driver, Log, SwapInput};
 use crate::engine::Engine;
 use crate::error::EngineError;
-use crate::manifest::{Head, create_enveloped, read_pair_head, swap_pair, swap_pair_in};
+use crate::manifest::{Head, LostParentCheck, create_enveloped, read_pair_head, swap_pair_in};
 
 const MIN_DELETION_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -40,14 +40,18 @@ pub(super) async fn run_leader(engine: Arc<Engine>) {
     let result =
         abort_signal.run_until_cancelled(run_commits(&engine, &mut driver, &mut head)).await;
     let mut members = driver.into_source();
-    if matches!(result, Some(Err(_))) {
+    if matches!(result, Some(Err(_))) && !abort_signal.is_cancelled() {
         record_probe("engine.leader_finds_seal");
         members.retire_stream("another process sealed it");
         members.end_memberships();
     } else {
+        // After every other cause, the stream is already retired.
+        members.retire_stream("its manifests are lost");
         let proposal = StreamManifest { is_sealed: true, ..members.create_proposal(&[]) };
+        // Only the leader adds batches, so its seal can replace a lost pair whatever that held (M6).
+        let allow = || std::future::ready(true).boxed();
         let seal = async {
-            match swap_pair(&engine, &head, proposal).await {
+            match swap_pair_in(&engine, &engine.store, &head, proposal, Some(&allow)).await {
                 Ok(sealed) => sealed,
                 Err(later_head) => engine.seal_stream(later_head).await,
             }
@@ -63,7 +67,8 @@ pub(super) async fn run_leader(engine: Arc<Engine>) {
             sealed = seal.await;
         }
         // This replaces the other object, which may have rotted since its upload.
-        let _ = swap_pair(&engine, &sealed, StreamManifest::clone(&sealed.manifest)).await;
+        let proposal = StreamManifest::clone(&sealed.manifest);
+        let _ = swap_pair_in(&engine, &engine.store, &sealed, proposal, Some(&allow)).await;
     }
     drop(head);
     engine.collect_stream(stream).await;
@@ -99,6 +104,12 @@ async fn run_commits(
 ) -> Result<(), EngineError> {
     let (unnamed_logs, receiver) = mpsc::unbounded_channel();
     let _deletions = engine.env.spawn(TaskClass::Control, delete_logs(engine.clone(), receiver));
+    // A lost manifest may have been a seal, so the stream takes no further batch (M6).
+    let abort_signal = &driver.source.get_abort_signal();
+    let abort = || {
+        abort_signal.cancel();
+        std::future::ready(false).boxed()
+    };
     while let Some(SwapInput { mut logs, is_embedded }) = driver.wait_for_swap().await {
         let proposal = driver.source.create_proposal(&logs);
         let batches = logs.iter().flat_map(|log| &log.batches);
@@ -120,7 +131,7 @@ async fn run_commits(
                 advance_marks();
                 engine.confirm_marks(&namespaces).await;
             }
-            let new_head = swap_stream(engine, head, proposal, embedded_log).await?;
+            let new_head = swap_stream(engine, head, proposal, embedded_log, &abort).await?;
             advance_marks();
             engine.confirm_stream_commit(&namespaces).await;
             engine.confirm_marks(&namespaces).await;
@@ -131,7 +142,9 @@ async fn run_commits(
         let former = std::mem::replace(head, new_head);
         driver.source.publish_logs(&head.manifest, logs).await;
         let has_dropped_logs = head.manifest.first_log > former.manifest.first_log;
-        driver.sequencer.record_swap(has_dropped_logs, Instant::now());
+        driver
+            .sequencer
+            .record_swap(has_dropped_logs || head.other.manifest.is_none(), Instant::now());
 
         let first_named_log = match &head.other.manifest {
             Some(other) if !is_bug_planted("stream_log_deleted_after_one_swap") => other.first_log,
@@ -157,15 +170,17 @@ async fn swap_stream(
     parent: &StreamHead,
     proposal: StreamManifest,
     embedded_log: Option<&mut SharedLog>,
+    check: &LostParentCheck<'_>,
 ) -> Result<StreamHead, EngineError> {
     let Some(log) = embedded_log else {
-        return swap_once(engine, &engine.store, parent, proposal).await;
+        return swap_once(engine, &engine.store, parent, proposal, check).await;
     };
     let proposal = StreamManifest { embedded_copy: Some(log.bytes.clone()), ..proposal };
     let store = &log.prepare_store(engine.store.clone()).await;
     // Both must finish. A fenced swap ends the upload at once.
     let ((), head) =
-        try_join(log.upload(store).map(Ok), swap_once(engine, store, parent, proposal)).await?;
+        try_join(log.upload(store).map(Ok), swap_once(engine, store, parent, proposal, check))
+            .await?;
     if log.info.attempt == 0 {
         return Ok(head);
     }
@@ -176,7 +191,7 @@ async fn swap_stream(
     proposal.logs.push(log.info);
     proposal.directories.pop();
     proposal.directories.push(log.footer.directory.clone());
-    swap_once(engine, store, &head, proposal).await
+    swap_once(engine, store, &head, proposal, check).await
 }
 
 async fn swap_once(
@@ -184,9 +199,11 @@ async fn swap_once(
     store: &Store,
     parent: &StreamHead,
     proposal: StreamManifest,
+    check: &LostParentCheck<'_>,
 ) -> Result<StreamHead, EngineError> {
-    let head =
-        swap_pair_in(engine, store, parent, proposal).await.map_err(|_| EngineError::Fenced)?;
+    let head = swap_pair_in(engine, store, parent, proposal, Some(check))
+        .await
+        .map_err(|_| EngineError::Fenced)?;
     engine.counters.swaps_total.inc();
     engine.counters.stream_swaps_total.inc();
     Ok(head)

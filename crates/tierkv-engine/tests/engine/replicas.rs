@@ -127,6 +127,10 @@ impl CommitWitnesses for ConfirmingWitnesses {
         true
     }
 
+    async fn confirm_ownership(&self, _: &Arc<Namespace>) -> bool {
+        true
+    }
+
     async fn end_term(&self, _: NamespaceId, _: &Term) -> bool {
         true
     }
