@@ -303,10 +303,7 @@ impl<'a> Transaction<'a> {
         let positions = &self.deletions.journaled_positions;
         (self.versions.iter())
             .filter(|each| each.is_written || positions.contains(&each.get_key().position))
-            .map(|version| match &version.content {
-                Content::Patched(record, patch) => record.view().to_record().apply_patch(patch),
-                content => content.view().to_record(),
-            })
+            .map(|version| version.content.copy_result())
             .collect()
     }
 

@@ -16,16 +16,16 @@ use crate::harness::{
 const ERASURE_FLAGS: &str = "--erasure-deadline 8s --late-upload-window 0s";
 const KEY_COUNT: usize = 600;
 
-fn start_backup_store() -> ObjectStore {
+pub fn start_backup_store() -> ObjectStore {
     ObjectStore::start_with_url(StoreKind::StandIn, "s3://bucket/copy")
 }
 
-fn create_backup_command(cluster: &Cluster, target: &ObjectStore) -> Command {
+pub fn create_backup_command(cluster: &Cluster, target: &ObjectStore) -> Command {
     let (url, endpoint) = (&target.launcher.store_url, &target.launcher.endpoint);
     cluster.store.create_command(&["backup", "--to", url, "--to-endpoint", endpoint])
 }
 
-fn promote(store: &ObjectStore) -> String {
+pub fn promote(store: &ObjectStore) -> String {
     run_to_success(&mut store.create_command(&["promote", "--accept-lost-writes"]))
 }
 
@@ -33,7 +33,7 @@ fn destroy_bucket(store: &ObjectStore) {
     store.restore_objects(&BTreeMap::new());
 }
 
-fn run_commands(client: &mut Client, lines: impl IntoIterator<Item = String>) -> Vec<Reply> {
+pub fn run_commands(client: &mut Client, lines: impl IntoIterator<Item = String>) -> Vec<Reply> {
     let split = |line: String| Vec::from_iter(line.split(' ').map(String::from));
     let replies = client.run_commands(&Vec::from_iter(lines.into_iter().map(split)));
     assert_eq!(replies.iter().find_map(Reply::get_error_code), None);

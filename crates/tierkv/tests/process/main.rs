@@ -15,6 +15,7 @@ mod erasure;
 mod erasure_case;
 mod generate;
 mod harness;
+mod journaled_deletes;
 mod ledger_key;
 mod lifecycle;
 mod logging;

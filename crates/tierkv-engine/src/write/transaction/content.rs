@@ -96,6 +96,16 @@ impl Content {
         record.apply_patch(&patch)
     }
 
+    /// Returns the record that the batch will store, and leaves the patches waiting.
+    pub(super) fn copy_result(&self) -> Record {
+        let (base, patch) = match self {
+            Self::Record(_) | Self::Row(_) => return self.view().to_record(),
+            Self::Patched(base, patch) => (base, patch),
+            Self::Previewed(preview) => (&preview.base, &preview.patch),
+        };
+        base.view().to_record().apply_patch(patch)
+    }
+
     /// Applies all patches, and returns the record.
     #[inline]
     pub(super) fn share_patched_record(&mut self) -> Record {

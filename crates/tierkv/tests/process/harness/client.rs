@@ -31,6 +31,7 @@ impl Reply {
             client::Reply::Null => Self::Nil,
             client::Reply::Integer(integer) => Self::Integer(integer),
             client::Reply::Error(message) => Self::Error(message),
+            client::Reply::Array(elements) => Self::Text(format!("{elements:?}")),
             text => Self::Text(text.as_text().expect("the reply is UTF-8 text").to_owned()),
         }
     }
