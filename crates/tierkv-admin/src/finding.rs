@@ -27,6 +27,8 @@ pub enum Problem {
     Recorded,
     /// A log segment of a later owner shows that the manifest is an old copy.
     RolledBack,
+    /// The object is intact, but the newest version of a key in it is an edit that cannot be replayed.
+    LostEdit,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -79,6 +81,10 @@ impl fmt::Display for Finding {
             Problem::Corrupt => "is corrupt",
             Problem::Recorded => "is recorded as damaged",
             Problem::RolledBack => "was restored from an old copy",
+            Problem::LostEdit => {
+                "holds keys that cannot be recovered, which `tierkv inspect --keys` lists as \
+                 `damaged` or `edit`, so overwrite or erase them"
+            }
         };
         write!(formatter, "namespace {}: {} {problem}; ", self.namespace, self.object)?;
         match self.slots.is_empty() {

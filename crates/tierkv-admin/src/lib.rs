@@ -12,6 +12,7 @@ mod damage_bound;
 mod finding;
 mod initial_run;
 mod inspect;
+mod lost_edits;
 mod manifests;
 mod owners;
 mod prefix_drop;

@@ -48,7 +48,7 @@ impl StreamContent {
 /// Reads streams for all namespaces of one command, so that they share the downloads.
 pub(crate) struct StreamChecker<'a> {
     admin: &'a Admin,
-    reader: LogReader,
+    pub reader: LogReader,
     intact_logs: RefCell<BTreeSet<SegmentId>>,
 }
 

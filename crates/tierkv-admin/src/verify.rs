@@ -8,11 +8,13 @@ use anyhow::{Result, bail};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
+use tierkv_engine::{EngineError, ReadError, read_logged_records};
+use tierkv_format::edit::is_lost_edit;
 use tierkv_format::id::get_manifest_key;
 use tierkv_format::segment::decode_blocks;
 use tierkv_format::{
-    LogEntry, Manifest, NamespaceId, ObjectInfo, Position, RunIndex, SegmentId, SegmentInfo,
-    SegmentKind,
+    Key, LogEntry, Manifest, NamespaceId, ObjectInfo, OwnedKey, Position, Record, RunIndex,
+    SegmentId, SegmentInfo, SegmentKind,
 };
 use tierkv_store::{Download, Object, Priority, StoreError};
 
@@ -20,6 +22,7 @@ use crate::Admin;
 use crate::continuation::Continuation;
 use crate::damage_bound::{DamageBound, find_table_damage};
 use crate::finding::{Finding, ObjectKind, Problem, convert_to_slots, format_slots, join_ranges};
+use crate::lost_edits::{is_newest_version_lost, list_lost_edits};
 use crate::manifests::ManifestPair;
 use crate::streams::{StreamChecker, StreamContent};
 
@@ -124,6 +127,8 @@ pub(crate) struct Verification<'a> {
     named_ids: BTreeSet<SegmentId>,
     /// The stream logs that follow their manifest, in the current pass.
     following_logs: Vec<SegmentId>,
+    /// The keys of the lost edits in each table segment that has any.
+    lost_edits: BTreeMap<SegmentId, Vec<OwnedKey>>,
     byte_count: u64,
 }
 
@@ -133,6 +138,7 @@ impl<'a> Verification<'a> {
             admin,
             checker,
             following_logs: Vec::new(),
+            lost_edits: BTreeMap::new(),
             namespace,
             results: BTreeMap::new(),
             damage_bounds: Vec::new(),
@@ -198,11 +204,19 @@ impl<'a> Verification<'a> {
         let check = async |object: &NamedObject| {
             let result = this.download_object(object).await?;
             let bytes = result.as_ref().ok().filter(|_| object.kind == ObjectKind::RunIndex);
-            anyhow::Ok((object.info, bytes.map(RunIndex::from_bytes).transpose()?, result.err()))
+            let run_index = bytes.map(RunIndex::from_bytes).transpose()?;
+            let lost_keys = match (object.kind, &object.segment, &result) {
+                (ObjectKind::TableSegment, Some(table), Ok(bytes)) => {
+                    list_lost_edits(table, bytes)?
+                }
+                _ => Vec::new(),
+            };
+            anyhow::Ok((object.info, run_index, lost_keys, result.err()))
         };
         let checks = stream::iter(objects.iter().filter(is_new)).map(check);
         let results: Vec<_> = checks.buffered(DOWNLOAD_CONCURRENCY).try_collect().await?;
-        for (info, run_index, damage) in results {
+        for (info, run_index, lost_keys, damage) in results {
+            self.lost_edits.extend((!lost_keys.is_empty()).then_some((info.id, lost_keys)));
             self.byte_count += info.length;
             self.results.insert((info.id, 0), damage);
             self.run_indexes.extend(run_index.map(|run_index| (info.id, run_index)));
@@ -340,6 +354,63 @@ impl<'a> Verification<'a> {
         Ok(findings)
     }
 
+    /// Is [`Self::check_manifest`] for the newest manifest. If that finds no loss, it also looks for
+    /// keys whose newest version is a lost edit.
+    async fn check_head(&mut self, manifest: &Manifest) -> Result<Vec<Finding>> {
+        // The logs come first, because a running owner deletes them soonest.
+        let logged_records = match read_logged_records(&self.checker.reader, manifest).await {
+            Err(EngineError::Read(ReadError::Tree(error))) if error.is_damage() => None,
+            records => Some(records?),
+        };
+        let mut findings = self.check_manifest(manifest).await?;
+        if let Some(records) = logged_records
+            && findings.iter().all(|finding| finding.slots.is_empty())
+        {
+            findings.extend(self.find_lost_edits(manifest, &records).await?);
+        }
+        Ok(findings)
+    }
+
+    /// `logged_records` are the newest ones of the logs of `manifest`.
+    async fn find_lost_edits(
+        &self,
+        manifest: &Manifest,
+        logged_records: &[Record],
+    ) -> Result<Vec<Finding>> {
+        let mut positions: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        let mut add_key = |id, kind, key: Key<'_>| {
+            positions.entry((id, kind)).or_default().push(key.position..=key.position);
+        };
+        let lost_records = logged_records.iter().filter(|record| is_lost_edit(record.view()));
+        let mut lost_keys = BTreeSet::from_iter(lost_records.map(Record::get_key));
+        if !lost_keys.is_empty() {
+            let logs = self.checker.reader.read_logs(self.namespace, &manifest.logs).await?;
+            for log in logs.iter().rev() {
+                // A log that is no longer readable may have any of the keys.
+                let has_key = |key: &Key<'_>| {
+                    !log.damaged.is_empty() || log.records.iter().any(|each| each.get_key() == *key)
+                };
+                for key in lost_keys.extract_if(.., has_key) {
+                    add_key(log.entry.segment.id, ObjectKind::LogSegment, key);
+                }
+            }
+        }
+        let tree = self.admin.open_tree(self.namespace, manifest);
+        for (id, keys) in self.lost_edits.iter().filter(|(id, _)| self.named_ids.contains(id)) {
+            for key in keys.iter().map(OwnedKey::view) {
+                match is_newest_version_lost(&tree, logged_records, key).await {
+                    Ok(false) => {}
+                    Err(error) if !error.is_damage() => return Err(error.into()),
+                    Ok(true) | Err(_) => add_key(*id, ObjectKind::TableSegment, key),
+                }
+            }
+        }
+        let create_finding = |((id, kind), positions)| {
+            self.create_finding(self.get_object_key(id, kind), kind, Problem::LostEdit, positions)
+        };
+        Ok(positions.into_iter().map(create_finding).collect())
+    }
+
     fn list_stream_findings(&self, manifest: &Manifest, streams: &StreamContent) -> Vec<Finding> {
         let all_positions = self.admin.cluster_record.get_slot_map().get_positions(self.namespace);
         let mut findings = Vec::new();
@@ -384,11 +455,11 @@ impl<'a> Verification<'a> {
                 manifest =
                     streams.extend_manifest(&manifest, self.admin.cluster_record.get_slot_map());
                 self.following_logs = streams.tail.unwrap_or_default().following_logs;
+                findings.extend(self.check_head(&manifest).await?);
+                continue;
             }
             for finding in self.check_manifest(&manifest).await? {
-                if age == 0 {
-                    findings.push(finding);
-                } else if finding.problem != Problem::Recorded
+                if finding.problem != Problem::Recorded
                     && findings.iter().all(|known| known.object != finding.object)
                 {
                     findings.push(Finding { slots: Vec::new(), ..finding });

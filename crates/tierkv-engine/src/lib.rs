@@ -77,7 +77,7 @@ pub use ledger::{
     ErasureState, Source, SourceError, add_log_expiry_entries, set_published_entry_times,
 };
 pub use log_reader::LogReader;
-pub use log_replay::{LogReread, read_logs, reread_source_logs};
+pub use log_replay::{LogReread, read_logged_records, read_logs, reread_source_logs};
 pub use maintenance::PeerPurger;
 pub use manifest::{
     Head, ManifestObject, PairedManifest, initialize_cluster, read_cluster_record, read_head,

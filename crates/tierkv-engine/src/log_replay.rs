@@ -101,7 +101,7 @@ pub async fn reread_source_logs(
 
 /// Returns the newest record of each key in the logs of `manifest`, except for cleared rows, in
 /// record order. An unreadable log is an error.
-pub(crate) async fn read_logged_records(
+pub async fn read_logged_records(
     reader: &LogReader,
     manifest: &Manifest,
 ) -> Result<Vec<Record>, EngineError> {

@@ -18,7 +18,7 @@ use std::ops::Range;
 use either::Either;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-pub(crate) use self::change::apply_to_pages;
+pub(crate) use self::change::{apply_to_pages, has_only_insertions};
 pub use self::editor::CollectionEditor;
 pub use self::encoder::encode_collection;
 pub(crate) use self::encoder::{ColumnWriter, append_encoded};
@@ -26,6 +26,7 @@ pub(crate) use self::layout::Layout;
 pub use self::sequence::Entries;
 use self::sequence::{Columns, Sequence};
 use crate::error::FormatError;
+use crate::key::Position;
 pub use crate::paged::Entry;
 use crate::paged::{IndexEntry, MemberIndex, PageTree, PagedValue};
 use crate::record::{RecordKind, RecordRef};
@@ -43,6 +44,13 @@ pub fn encode_score(score: f64) -> u64 {
 #[inline]
 pub fn decode_score(key: u64) -> f64 {
     f64::from_bits(if key & SIGN_BIT == 0 { !key } else { key & !SIGN_BIT })
+}
+
+/// Returns the seed of a sorted set that a command creates at `position`, which depends on the
+/// cluster's random `hash_seed`.
+#[inline]
+pub fn derive_member_seed(position: Position) -> u32 {
+    (position >> 1) as u32
 }
 
 #[inline]

@@ -3,9 +3,13 @@
 //! The base of an edit is in an earlier log that is flushed together with it. So a replay reads no
 //! table, and needs no clock.
 
+mod tombstone_base;
+
 use bytes::Buf;
 use prost::encoding::{decode_varint, encode_varint};
 
+use self::tombstone_base::replay_on_tombstone;
+pub use self::tombstone_base::{is_lost_edit, resolve_marked_edits};
 use crate::collection::{CollectionView, Layout};
 use crate::error::FormatError;
 use crate::hash::{HashEditor, HashEntry, HashView};
@@ -70,23 +74,37 @@ pub(crate) fn split_change<'a>(
 /// Returns the value of `base` after the changes of some edits, oldest first.
 fn apply_changes<'a>(
     base: RecordRef<'a>,
+    edits: impl Iterator<Item = &'a [u8]>,
+) -> Result<ValueUpdate, FormatError> {
+    match base.get_kind() {
+        RecordKind::Hash => apply_hash_changes(HashView::from_record(base)?, edits),
+        RecordKind::String => apply_string_changes(base.get_value(), edits),
+        kind if kind.is_collection() => {
+            apply_collection_changes(CollectionView::from_record(base)?, edits)
+        }
+        _ => Err(FormatError::Malformed("edit without a value")),
+    }
+}
+
+fn apply_hash_changes<'a>(
+    base: HashView<'a>,
+    edits: impl Iterator<Item = &'a [u8]>,
+) -> Result<ValueUpdate, FormatError> {
+    let mut editor = HashEditor::new(base, 0);
+    for mut changes in edits {
+        while !changes.is_empty() {
+            let (field, entry) = split_change(&mut changes)?;
+            editor.update_field(field, |_| entry)?;
+        }
+    }
+    editor.create_update()
+}
+
+fn apply_collection_changes<'a>(
+    base: CollectionView<'a>,
     mut edits: impl Iterator<Item = &'a [u8]>,
 ) -> Result<ValueUpdate, FormatError> {
-    if base.get_kind() == RecordKind::Hash {
-        let mut editor = HashEditor::new(HashView::from_record(base)?, 0);
-        for mut changes in edits {
-            while !changes.is_empty() {
-                let (field, entry) = split_change(&mut changes)?;
-                editor.update_field(field, |_| entry)?;
-            }
-        }
-        return editor.create_update();
-    } else if base.get_kind() == RecordKind::String {
-        return apply_string_changes(base.get_value(), edits);
-    } else if !base.get_kind().is_collection() {
-        return Err(FormatError::Malformed("edit without a value"));
-    }
-    let mut value = CollectionView::from_record(base)?.to_paged()?;
+    let mut value = base.to_paged()?;
     edits.try_for_each(|changes| value.apply_changes(changes))?;
     Ok(match Layout::from_paged(&value) {
         layout if layout.member_count == 0 => ValueUpdate::Removed,
@@ -154,6 +172,16 @@ pub fn replay_edit<'a>(
         edits.push(edit);
     }
     let (key, expiry) = (newest.get_key(), newest.get_expiry());
+    let replaced_base = match (base.get_kind(), edits.last()) {
+        (RecordKind::Tombstone, Some(oldest)) => {
+            let record = replay_on_tombstone(base.get_key(), expiry, *oldest)?;
+            edits.pop();
+            Some(record)
+        }
+        (RecordKind::Damaged, Some(_)) => resolve_marked_edits(base),
+        _ => None,
+    };
+    let base = replaced_base.as_ref().map_or(base, Record::view);
     let result = if edits.iter().all(|edit| edit.changes.is_empty()) {
         base.copy_value(key, expiry)
     } else {
@@ -161,12 +189,12 @@ pub fn replay_edit<'a>(
         let result = update.into_record(base, expiry);
         result.ok_or(FormatError::Malformed("edit with an empty or oversized result"))?
     };
-    let is_wrong = |edit: &Edit<'_>| {
+    let is_wrong = |edit: Edit<'_>| {
         edit.value_length as usize != result.view().get_value_length()
             || !base.get_kind().is_value()
             || base.get_key() != key
     };
-    if edits.first().is_some_and(is_wrong) {
+    if Edit::from_record(newest)?.is_some_and(is_wrong) {
         return Err(FormatError::Malformed("edit of another version"));
     }
     Ok(result)

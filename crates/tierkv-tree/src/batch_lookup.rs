@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use tierkv_format::edit::resolve_marked_edits;
 use tierkv_format::segment::Extent;
 use tierkv_format::{Key, Position, Record, SegmentInfo};
 use tierkv_runtime::instrument::is_bug_planted;
@@ -144,11 +145,12 @@ impl Tree {
             let (record, key) = (merger.get_record(), merger.get_record().get_key());
             index += keys[index..].iter().take_while(|other| **other < key).count();
             if keys.get(index) == Some(&key) {
-                let is_dropped = merger.get_status() == Status::Dropped;
-                found.push((
-                    index,
-                    if is_dropped { Record::new_tombstone(key) } else { record.to_record() },
-                ));
+                let replacement = match merger.get_status() {
+                    Status::Dropped => Some(Record::new_tombstone(key)),
+                    Status::Unreplayed => resolve_marked_edits(record),
+                    Status::Current | Status::PossiblySuperseded => None,
+                };
+                found.push((index, replacement.unwrap_or_else(|| record.to_record())));
             }
         }
         Ok(found)

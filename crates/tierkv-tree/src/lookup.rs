@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{Either, join_all, select};
 use tierkv_cache::{AccessKind, RowLookup, RowRead};
+use tierkv_format::edit::resolve_marked_edits;
 use tierkv_format::segment::{BlockRecords, Family, decode_block, is_frame_intact};
 use tierkv_format::{Key, Position, Record, RecordKind, SegmentInfo};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
@@ -150,8 +151,9 @@ impl Tree {
             if !run.damage.is_empty() && Box::pin(self.check_damage(run, key, access)).await? {
                 return Ok(None);
             }
-            if record.is_some() {
-                return Err(ReadError::Corrupt { object: format!("run {:016x}", run.id) });
+            if let Some(record) = record {
+                let create_error = || ReadError::Corrupt { object: format!("run {:016x}", run.id) };
+                return resolve_marked_edits(record.view()).map(Some).ok_or_else(create_error);
             }
         }
         Ok(None)

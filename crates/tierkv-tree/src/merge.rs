@@ -167,6 +167,8 @@ pub(crate) enum Status {
     Current,
     /// A damaged object may have held a newer version.
     PossiblySuperseded,
+    /// It is the newest version, but a `Damaged` record with edits that its writer could not replay.
+    Unreplayed,
     /// An operator dropped its prefix, or a range that may have held a newer version.
     Dropped,
 }
@@ -258,8 +260,9 @@ impl Merger {
         let mut ranges = newer_cursors.iter().flat_map(|cursor| &cursor.damage);
         match ranges.find(|range| range.affects(record.get_position())) {
             Some(range) if range.info.is_dropped => Status::Dropped,
-            None if !is_marked => Status::Current,
-            _ => Status::PossiblySuperseded,
+            Some(_) => Status::PossiblySuperseded,
+            None if is_marked => Status::Unreplayed,
+            None => Status::Current,
         }
     }
 

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use tierkv_format::edit::resolve_edit;
+use tierkv_format::edit::{resolve_edit, resolve_marked_edits};
 use tierkv_format::segment::DamageFilter;
 use tierkv_format::{
     DamageInfo, Expiry, LogEntry, Position, Record, RecordKind, SegmentId, SegmentKind,
@@ -205,7 +205,7 @@ pub fn merge_intact_logs(logs: &[LogContent]) -> Vec<Record> {
 /// an unreadable record, the result is marked, and holds the versions from which it can be restored.
 fn resolve_logged_record(logs: &[LogContent], newest: &Record) -> Record {
     if newest.get_kind() != RecordKind::Edit {
-        return newest.clone();
+        return resolve_marked_edits(newest.view()).unwrap_or_else(|| newest.clone());
     }
     let key = newest.get_key();
     let find_record = |log_index: usize| {

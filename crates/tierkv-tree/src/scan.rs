@@ -1,6 +1,7 @@
 //! Iteration in record order. It reads from the store, and adds no rows to the caches.
 
 use futures::future::try_join_all;
+use tierkv_format::edit::resolve_marked_edits;
 use tierkv_format::key::is_request;
 use tierkv_format::{Position, Record};
 use tokio::time::Instant;
@@ -15,7 +16,8 @@ use crate::tree::Tree;
 #[derive(Debug)]
 pub struct ScanPage {
     /// The newest version of every key from the cursor up to `next`, expired ones included, without
-    /// request records. Only [`Tree::scan_in_background`] includes tombstones.
+    /// request records. Only [`Tree::scan_in_background`] includes tombstones. An edit that cannot be
+    /// replayed is a `Damaged` record.
     pub records: Vec<Record>,
     /// The cursor of the next page, or `None` after the last one.
     pub next: Option<Position>,
@@ -65,8 +67,13 @@ impl Tree {
             let record = merger.get_record();
             let is_listed = record.get_kind().is_value()
                 || (access.deadline.is_none() && !is_request(record.get_position()));
-            if is_listed && merger.get_status() == Status::Current {
-                page.records.push(record.to_record());
+            match merger.get_status() {
+                Status::Current if is_listed => page.records.push(record.to_record()),
+                Status::Unreplayed if !is_request(record.get_position()) => {
+                    let resolved = resolve_marked_edits(record);
+                    page.records.push(resolved.unwrap_or_else(|| record.to_record()));
+                }
+                _ => {}
             }
         }
         let damage = merger

@@ -10,9 +10,11 @@ use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use tierkv_engine::LogReader;
 use tierkv_format::backup::{CopyInfo, NamespaceProgress};
+use tierkv_format::edit::is_lost_edit;
 use tierkv_format::id::list_segment_prefixes;
 use tierkv_format::{
-    Manifest, NamespaceId, ObjectInfo, SegmentId, SegmentKind, StreamId, TreeManifest,
+    Manifest, NamespaceId, ObjectInfo, OwnedKey, SegmentId, SegmentInfo, SegmentKind, StreamId,
+    TreeManifest,
 };
 use tierkv_runtime::TaskClass;
 use tierkv_runtime::instrument::is_bug_planted;
@@ -22,9 +24,12 @@ use tierkv_tree::Tree;
 use super::objects::{delete_objects, download_table, store_object, upload_log};
 use super::upload_lease::UploadLease;
 use super::{Backup, BackupEnded, MAX_COPIED_BYTES};
+use crate::lost_edits::{is_newest_version_lost, list_lost_edits};
 use crate::manifests::ManifestPair;
 
 const CONCURRENT_COPY_COUNT: usize = 16;
+const LOST_EDIT_ERROR: &str =
+    "it has a key that cannot be recovered, so the backup keeps its last copy; see `tierkv verify`";
 
 type ObjectSet = BTreeSet<(SegmentKind, SegmentId)>;
 
@@ -48,6 +53,8 @@ pub(super) struct NamespaceState {
     tree: Option<Arc<Tree>>,
     /// An attempt failed after it had found work.
     is_unfinished: bool,
+    /// The keys of the lost edits in copied tables, until each has a later version.
+    lost_keys: BTreeSet<OwnedKey>,
     pub stream: Option<StreamId>,
 }
 
@@ -173,6 +180,7 @@ impl Backup {
             // The logs come first, because the source deletes them soonest.
             let records =
                 reader.read_unflushed_records(self.source_context.clone(), &source).await?;
+            ensure!(!records.iter().any(|record| is_lost_edit(record.view())), LOST_EDIT_ERROR);
             if !records.is_empty() {
                 let log = upload_log(&self.copy.env, &store, &copy, &records).await?;
                 self.copied_bytes.fetch_add(log.segment.length, Relaxed);
@@ -181,7 +189,8 @@ impl Backup {
             }
             drop(records);
             let named = list_named_objects(&tree, &copy).await?;
-            self.copy_tables(&store, &tree, &mut copy, state).await.map(|()| named)
+            self.copy_tables(&store, &tree, &mut copy, state).await?;
+            self.check_lost_keys(&tree, reader, &source, state).await.map(|()| named)
         };
         let named = tokio::select! {
             biased;
@@ -224,6 +233,28 @@ impl Backup {
         Ok(state.tree.insert(tree).clone())
     }
 
+    /// Fails if a table of `tree` holds the newest version of a key as a lost edit.
+    async fn check_lost_keys(
+        &self,
+        tree: &Tree,
+        reader: &LogReader,
+        source: &Manifest,
+        state: &mut NamespaceState,
+    ) -> Result<()> {
+        if !state.lost_keys.is_empty() {
+            let records =
+                reader.read_unflushed_records(self.source_context.clone(), source).await?;
+            for key in &state.lost_keys {
+                ensure!(
+                    !is_newest_version_lost(tree, &records, key.view()).await?,
+                    LOST_EDIT_ERROR
+                );
+            }
+            state.lost_keys.clear();
+        }
+        Ok(())
+    }
+
     /// Copies the objects of `tree` that the backup lacks. `copy` loses the heat summaries that fail.
     async fn copy_tables(
         self: &Arc<Self>,
@@ -250,25 +281,32 @@ impl Backup {
         while let Some((id, result)) = copies.next().await {
             let heat_summaries = &mut copy.tree.heat_summaries;
             match (result, heat_summaries.iter().position(|info| info.object.id == id)) {
-                (Ok(()), _) => _ = state.stored.insert((SegmentKind::Table, id)),
+                (Ok(lost_keys), _) => {
+                    state.stored.insert((SegmentKind::Table, id));
+                    state.lost_keys.extend(lost_keys);
+                }
                 (Err(_), Some(index)) => _ = heat_summaries.remove(index),
-                (error, None) => return error,
+                (Err(error), None) => return Err(error),
             }
         }
         Ok(())
     }
 
+    /// Returns the keys of the lost edits in `object`.
     async fn copy_within_limit(
         &self,
         store: &Store,
         namespace: NamespaceId,
         object: ObjectInfo,
-    ) -> Result<()> {
+    ) -> Result<Vec<OwnedKey>> {
         let _permit =
             self.copy_permits.acquire_many(object.length.min(MAX_COPIED_BYTES) as u32).await?;
         let (key, bytes) = download_table(&self.source.store, namespace, object).await?;
+        // A run index or a heat summary has no footer.
+        let table = SegmentInfo::from_footer(object.id, &bytes);
+        let lost_keys = table.map_or(Ok(Vec::new()), |table| list_lost_edits(&table, &bytes))?;
         store_object(store, &key, bytes).await?;
         self.copied_bytes.fetch_add(object.length, Relaxed);
-        Ok(())
+        Ok(lost_keys)
     }
 }

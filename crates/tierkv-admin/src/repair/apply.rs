@@ -154,7 +154,7 @@ impl Admin {
         Ok(RepairedNamespace { has_damage, has_future_time })
     }
 
-    pub(super) fn open_tree(&self, namespace: NamespaceId, manifest: &Manifest) -> Arc<Tree> {
+    pub(crate) fn open_tree(&self, namespace: NamespaceId, manifest: &Manifest) -> Arc<Tree> {
         Tree::open(self.create_tree_context(), namespace, manifest.tree.clone())
     }
 

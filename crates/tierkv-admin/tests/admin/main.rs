@@ -10,6 +10,7 @@ mod large_downloads;
 mod later_values;
 mod ledger_times;
 mod logs;
+mod lost_edits;
 mod lost_manifest;
 mod lost_segment;
 mod lost_stream_logs;

@@ -16,9 +16,9 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 use tierkv_cache::{LockedIndex, OwnedRow, RowCache, RowIndex};
-use tierkv_format::edit::replay_edit;
+use tierkv_format::edit::{replay_edit, resolve_marked_edits};
 use tierkv_format::key::is_request;
-use tierkv_format::{Manifest, NamespaceId, Position, RecordKind, RecordRef};
+use tierkv_format::{Manifest, NamespaceId, Position, Record, RecordKind, RecordRef};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_runtime::yield_if_due;
 use tierkv_tree::{LogContent, Tree};
@@ -252,7 +252,8 @@ fn replay_record(
     merged_batch: u64,
 ) -> OwnedRow {
     if record.get_kind() != RecordKind::Edit {
-        return OwnedRow::from_record(record);
+        let resolved = resolve_marked_edits(record);
+        return OwnedRow::from_record(resolved.as_ref().map_or(record, Record::view));
     }
     record_probe("engine.edit_replayed");
     let base = index.get_newest(record.get_key()).0.into_row();

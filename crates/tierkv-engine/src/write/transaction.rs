@@ -140,10 +140,13 @@ impl<'a> Transaction<'a> {
     }
 
     /// Records the current version of a key that the request reads. `base_batch` is present if
-    /// a write to it may be logged as an edit.
+    /// its log may hold the base of an edit. Only a value can be that base.
     #[inline]
     pub(super) fn add_read(&mut self, record: Record, base_batch: Option<u64>) {
-        let base_batch = base_batch.filter(|_| record.get_length() > MAX_COPIED_BYTES);
+        let base_batch = base_batch.filter(|_| {
+            record.get_length() > MAX_COPIED_BYTES
+                && (record.get_kind().is_value() || is_bug_planted("edit_of_tombstone"))
+        });
         self.set_version(Content::Record(record), false).difference = base_batch
             .map(|base_batch| Difference { base_batch, changes: 0..0, is_complete: true });
     }

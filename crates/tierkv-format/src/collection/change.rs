@@ -104,6 +104,15 @@ impl<'a> Change<'a> {
     }
 }
 
+/// Returns whether `changes` only insert members, or `None` if they are not changes of a `kind`.
+pub(crate) fn has_only_insertions(kind: RecordKind, mut changes: &[u8]) -> Option<bool> {
+    let mut has_removal = false;
+    while !changes.is_empty() {
+        has_removal |= !matches!(Change::split_from(&mut changes, kind)?, Change::Insert(_));
+    }
+    Some(!has_removal)
+}
+
 pub(crate) fn apply_to_pages(
     value: &mut PagedValue,
     mut changes: &[u8],

@@ -48,6 +48,7 @@ mod proxy_limits;
 mod proxy_memory;
 mod rate_limits;
 mod read_deadlines;
+mod recreated_keys;
 mod scripts;
 mod security;
 mod slow_disk;

@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use tierkv_format::edit::resolve_marked_edits;
 use tierkv_format::ledger::{Deletion, LedgerEntry};
 use tierkv_format::{
     DroppedPrefix, Position, Record, RecordKind, RecordRef, Retention, SegmentId, SegmentInfo,
@@ -94,6 +95,8 @@ impl RangeMerge<'_> {
                     record_probe("tree.record_marked_as_damaged");
                     merger.get_record().mark_as_damaged()
                 }
+                Status::Unreplayed => resolve_marked_edits(merger.get_record())
+                    .map(|record| apply_retention(record.view(), self.retention).unwrap_or(record)),
                 Status::Dropped => {
                     discarded_keys.add_position(merger.get_record().get_position());
                     continue;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tierkv_commands::{Arguments, Command, Keyspace};
 use tierkv_engine::Transaction;
+use tierkv_format::collection::derive_member_seed;
 use tierkv_format::edit::Editor;
 use tierkv_format::paged::PagedValue;
 use tierkv_format::record::RecordPatch;
@@ -81,9 +82,8 @@ impl Keyspace for TransactionKeyspace<'_, '_> {
         self.transaction.admit_large_change(self.hash_key(key))
     }
 
-    /// A position depends on the cluster's random `hash_seed`.
     fn get_member_seed(&self, key: &[u8]) -> u32 {
-        (self.hash_key(key).position >> 1) as u32
+        derive_member_seed(self.hash_key(key).position)
     }
 
     fn record_write_command(&mut self) {
