@@ -51,6 +51,10 @@ pub enum WriteError {
          memory_limit; the write to this one was not applied"
     )]
     TooManyLargeValues,
+    #[error("the client buffers have no room for the reply")]
+    ClientBuffersFull,
+    #[error("cannot map the memory of the script interpreter; the script did not run")]
+    NoInterpreterMemory,
     /// The request exceeds a fixed limit, so a repeat fails too unless the stored rows have changed.
     #[error("{0}")]
     TooLarge(&'static str),

@@ -117,6 +117,9 @@ pub struct RequestRecord<'a> {
 const NO_ID_TIME: u64 = u64::MAX;
 /// In the stored `recorded_at_ms`.
 const JOURNALED_BIT: u64 = 1 << 63;
+/// Release 0.3.0 recorded this reply, although the request did not run. No script can store it.
+const RECORDED_REFUSAL: &[u8] =
+    b"-OOM the client buffer limit is reached; the command was not applied\r\n";
 
 impl<'a> RequestRecord<'a> {
     pub fn parse(mut value: &'a [u8]) -> Result<Self, FormatError> {
@@ -144,12 +147,21 @@ impl<'a> RequestRecord<'a> {
         Record::new(key, RecordKind::Request, Expiry::NEVER, &value)
     }
 
+    /// Returns whether the request was refused before it ran, so that the record counts as absent.
+    pub fn is_refusal(self) -> bool {
+        self.outcome.is_some_and(|(_, reply)| reply == RECORDED_REFUSAL)
+    }
+
     pub(crate) fn apply_retention(self, key: Key<'_>, retention: Retention) -> Option<Record> {
         if self.id_time_ms.is_some_and(|time_ms| time_ms < retention.request_floor_ms) {
             return Some(Record::new_tombstone(key));
         }
+        let remove_reply = || match self.is_refusal() {
+            true => Record::new_tombstone(key),
+            false => Self { outcome: None, ..self }.to_record(key),
+        };
         (self.outcome.is_some() && self.recorded_at_ms < retention.reply_cutoff_ms)
-            .then(|| Self { outcome: None, ..self }.to_record(key))
+            .then(remove_reply)
     }
 }
 
@@ -180,6 +192,16 @@ mod tests {
         let (first, second) = (create_id([b"ab", b"c"]), create_id([b"a", b"bc"]));
         assert!(first.get_key() == second.get_key() && first.get_key().get_slot() == 5);
         assert_ne!(first.argument_digest, second.argument_digest);
+    }
+
+    #[test]
+    fn retention_drops_a_recorded_refusal_with_its_reply() {
+        let key = Key { position: 1, bytes: b"digest" };
+        let outcome = Some((&[7; 16], RECORDED_REFUSAL));
+        let record =
+            RequestRecord { id_time_ms: None, recorded_at_ms: 200, is_journaled: false, outcome };
+        let retention = Retention { reply_cutoff_ms: 201, ..Retention::default() };
+        assert_eq!(record.apply_retention(key, retention), Some(Record::new_tombstone(key)));
     }
 
     #[test]

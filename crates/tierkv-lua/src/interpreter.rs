@@ -162,12 +162,15 @@ pub fn run_script(
     writer: &mut ReplyWriter<'_>,
 ) -> Outcome {
     let start = writer.get_length();
-    let result =
-        use_interpreter(|interpreter| interpreter.run_script(script, host, budget, writer));
+    let mut failure = Outcome::NotStarted;
+    let result = use_interpreter(|interpreter| {
+        failure = Outcome::Failed;
+        interpreter.run_script(script, host, budget, writer)
+    });
     result.unwrap_or_else(|error| {
         writer.truncate(start);
         writer.write_error(error);
-        Outcome::Failed
+        failure
     })
 }
 

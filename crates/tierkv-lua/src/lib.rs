@@ -65,4 +65,6 @@ pub enum Outcome {
     ReturnedString,
     /// The reply is an error, and the caller must undo the script's commands.
     Failed,
+    /// The reply is `OOM`, because the thread has no interpreter. A later call may succeed.
+    NotStarted,
 }

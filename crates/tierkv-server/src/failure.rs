@@ -40,6 +40,7 @@ pub(crate) enum Failure {
     WriteQueueFull,
     TooManyLargeValues,
     ClientBuffersFull,
+    NoInterpreterMemory,
     Indeterminate(&'static str),
     /// A write to several slots failed in some of them.
     PartialWrite,
@@ -163,6 +164,7 @@ impl Failure {
             Self::WriteQueueFull
             | Self::TooManyLargeValues
             | Self::ClientBuffersFull
+            | Self::NoInterpreterMemory
             | Self::NoCredit { .. } => 4,
             Self::Indeterminate(_) | Self::PartialWrite => 5,
             Self::NoWatch(_) => 6,
@@ -205,6 +207,9 @@ impl Failure {
                 Self::Erased => return write!(formatter, "{}", tierkv_engine::WriteError::Erased),
                 Self::TooManyLargeValues => {
                     return write!(formatter, "{}", tierkv_engine::WriteError::TooManyLargeValues);
+                }
+                Self::NoInterpreterMemory => {
+                    return write!(formatter, "{}", tierkv_engine::WriteError::NoInterpreterMemory);
                 }
                 Self::WriteQueueFull => "the write queue is full; the write was not applied",
                 Self::ClientBuffersFull | Self::NoCredit { .. } => {

@@ -238,6 +238,8 @@ impl Worker {
             }
             WriteError::QueueFull => Failure::WriteQueueFull,
             WriteError::TooManyLargeValues => Failure::TooManyLargeValues,
+            WriteError::ClientBuffersFull => Failure::ClientBuffersFull,
+            WriteError::NoInterpreterMemory => Failure::NoInterpreterMemory,
             WriteError::Erased => Failure::Erased,
             WriteError::PossiblyErased => Failure::Corrupt(error.to_string()),
             WriteError::Read(error) => self.convert_read_error(guard, error).await,

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use tierkv_cache::{Lookup, RowIndex};
+use tierkv_format::request::RequestRecord;
 use tierkv_format::{Key, Record, RecordKind, RequestId};
 use tierkv_runtime::instrument::is_bug_planted;
 use tierkv_tree::Tree;
@@ -35,7 +36,9 @@ pub(super) type Inputs = SmallVec<[Input; 2]>;
 /// Returns whether `input` shows that the request ID has already run.
 #[inline]
 pub(super) fn is_repeat(input: &Input) -> bool {
-    input.record.get_kind() == RecordKind::Request && !is_bug_planted("no_request_ids")
+    input.record.get_kind() == RecordKind::Request
+        && !RequestRecord::parse(input.record.get_value()).is_ok_and(RequestRecord::is_refusal)
+        && !is_bug_planted("no_request_ids")
 }
 
 /// Returns the inputs of a request with `keys`, or `None` if `get_input` lacks one.

@@ -47,3 +47,26 @@ async fn old_request_ids_are_refused_and_never_run_again() {
     ));
     assert_eq!(node.get("key").await.unwrap(), "xx");
 }
+
+#[tokio::test(start_paused = true)]
+async fn refusal_that_release_0_3_0_recorded_counts_as_absent() {
+    const REFUSAL: &str =
+        "-OOM the client buffer limit is reached; the command was not applied\r\n";
+    for is_flushed in [false, true] {
+        let cluster = Cluster::create(1).await;
+        let node = cluster.take_over().await;
+        // The reply of an append is the new value.
+        assert_eq!(
+            get_reply(node.submit_append("key", REFUSAL, Some("id"))).await.unwrap(),
+            REFUSAL
+        );
+        node.delete("key").await;
+        if is_flushed {
+            node.namespace.flush_memtable().await.unwrap();
+        }
+        let node = cluster.take_over().await;
+        for _ in 0..2 {
+            assert_eq!(get_reply(node.submit_append("key", "x", Some("id"))).await.unwrap(), "x");
+        }
+    }
+}

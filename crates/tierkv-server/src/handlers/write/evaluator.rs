@@ -11,6 +11,7 @@ use tierkv_commands::{
 use tierkv_engine::{BlockPolicy, Transaction, WriteError};
 use tierkv_format::{KeyHasher, RequestId};
 use tierkv_lua::Outcome;
+use tierkv_runtime::instrument::record_probe;
 use tierkv_runtime::{MemoryPool, Reservation};
 
 use super::keyspace::TransactionKeyspace;
@@ -188,7 +189,8 @@ impl Evaluator {
         if transaction.has_watch_failed() {
             writer.write_null_array();
         } else if pool.is_some_and(|pool| pool.get_used_bytes() >= pool.get_limit_bytes()) {
-            writer.write_error(Failure::ClientBuffersFull.describe(0));
+            record_probe("server.evaluation_without_client_buffers");
+            transaction.refuse_request(WriteError::ClientBuffersFull);
         } else {
             erasure = self.run_steps(transaction, &mut writer);
         }

@@ -1,6 +1,7 @@
 //! Runs Lua scripts on a transaction, and decides which commands and keys they may use (U1, U2).
 
 use tierkv_commands::{Arguments, Command, CommandId, CommandKind, ReplyWriter};
+use tierkv_engine::WriteError;
 use tierkv_lua::{Budget, Host, MAX_STEP_COUNT, Outcome, run_script};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 
@@ -99,6 +100,8 @@ impl<'a> ScriptRunner<'a> {
         if outcome == Outcome::Failed && !is_bug_planted("failed_script_keeps_writes") {
             record_probe("server.script_rolled_back");
             keyspace.transaction.roll_back(savepoint);
+        } else if outcome == Outcome::NotStarted {
+            keyspace.transaction.refuse_request(WriteError::NoInterpreterMemory);
         }
         outcome
     }
