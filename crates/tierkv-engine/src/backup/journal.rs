@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use tierkv_format::backup::{JournalRecord, JournalSection};
+use tierkv_format::key::is_request;
 use tierkv_format::ledger::LedgerEntry;
-use tierkv_format::{DroppedPrefix, NamespaceId, OwnedKey, Record};
+use tierkv_format::{DroppedPrefix, NamespaceId, OwnedKey, Position, Record};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_runtime::yield_if_due;
 use tokio::sync::watch;
@@ -140,6 +141,8 @@ struct Queue {
     /// The journal may lack the deletes through this batch, which ran at or before `gap_ms`.
     gap_batch: u64,
     gap_ms: u64,
+    /// The last batch that has an entry for each row, until that entry is stored or dropped.
+    unstored_rows: BTreeMap<Position, u64>,
     outcome: watch::Sender<Outcome>,
 }
 
@@ -166,6 +169,11 @@ impl Queue {
             } else if result.is_ok() {
                 record_probe("engine.journal_overflow");
                 (self.gap_batch, self.gap_ms) = (changes.last_batch, changes.clock_ms);
+                for OwnedKey { position, .. } in changes.records.keys() {
+                    if self.unstored_rows.get(position) == Some(&changes.last_batch) {
+                        self.unstored_rows.remove(position);
+                    }
+                }
                 self.fail_waiters();
             }
         }
@@ -205,6 +213,7 @@ impl JournalQueues {
             last_batch: 0,
             gap_batch: last_batch,
             gap_ms: context.clock.get_observed_time_ms(),
+            unstored_rows: BTreeMap::new(),
             outcome: watch::Sender::default(),
         });
         id
@@ -226,6 +235,9 @@ impl JournalQueues {
         changes.clearing_batch =
             changes.clearing_batch.or(entry.is_clearing.then_some(entry.batch));
         for record in entry.records {
+            if !is_request(record.get_position()) {
+                queue.unstored_rows.insert(record.get_position(), entry.batch);
+            }
             let numbered = LedgerEntry::assign_batch(record.view(), entry.batch);
             let record =
                 numbered.filter(|_| !is_bug_planted("journal_omits_entry_batch")).unwrap_or(record);
@@ -257,6 +269,21 @@ impl JournalQueues {
     pub fn may_lack_delete(&self, id: QueueId, time_ms: u64, copied_batch: u64) -> bool {
         (self.queues.get(&id))
             .is_none_or(|queue| time_ms <= queue.gap_ms && copied_batch < queue.gap_batch)
+    }
+
+    /// Returns whether an entry that the journal has not stored yet has a row at one of `positions`.
+    pub fn has_unstored_row(
+        &self,
+        id: QueueId,
+        mut positions: impl Iterator<Item = Position>,
+    ) -> bool {
+        (self.queues.get(&id))
+            .is_none_or(|queue| positions.any(|each| queue.unstored_rows.contains_key(&each)))
+    }
+
+    /// Returns the last batch whose deletes the journal may lack for good.
+    pub fn get_gap_batch(&self, id: QueueId) -> u64 {
+        self.queues.get(&id).map_or(u64::MAX, |queue| queue.gap_batch)
     }
 
     pub fn has_queue(&self, id: QueueId) -> bool {
@@ -298,7 +325,8 @@ impl JournalQueues {
     pub fn record_upload(&mut self, batches: &[(QueueId, u64)]) {
         self.is_failing = false;
         for (id, batch) in batches {
-            if let Some(queue) = self.queues.get(id) {
+            if let Some(queue) = self.queues.get_mut(id) {
+                queue.unstored_rows.retain(|_, row_batch| *row_batch > *batch);
                 queue.outcome.send_modify(|outcome| outcome.stored_batch = *batch);
             }
         }

@@ -123,6 +123,20 @@ impl BackupLink {
         queues.wait_for_entries(id)
     }
 
+    /// Returns whether an unstored entry has a row at one of `positions`, and the batches whose deletes
+    /// may be in neither the journal nor the copy.
+    pub fn find_unstored_deletes(
+        &self,
+        context: &WriteContext,
+        last_batch: u64,
+        positions: impl Iterator<Item = tierkv_format::Position>,
+    ) -> (bool, std::ops::RangeInclusive<u64>) {
+        let mut queues = self.queues.lock();
+        let id = queues.open_queue(context, last_batch);
+        let copied_batch = self.get_progress(id.0).map_or(0, |(_, progress)| progress.last_batch);
+        (queues.has_unstored_row(id, positions), copied_batch + 1..=queues.get_gap_batch(id))
+    }
+
     /// Returns the start of the last complete pass, and its result for `namespace`.
     pub fn get_progress(&self, namespace: NamespaceId) -> Option<(u64, NamespaceProgress)> {
         let progress = self.progress.lock();

@@ -8,6 +8,7 @@ use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use super::admission::Admission;
 use super::horizon::InputExpiry;
 use super::inputs::{Input, Inputs, is_repeat};
+use super::script_reads::ReadDependency;
 use super::submit::WriteRequest;
 use super::ticket::{Evaluation, Outcome};
 use super::transaction::Transaction;
@@ -156,6 +157,7 @@ impl Writer {
         transaction.features = self.context.published.get_features();
         transaction.has_snapshot = self.context.published.may_have_snapshot();
         let logs_edits = transaction.features.contains(Feature::LoggedEdits);
+        transaction.keep_entry_inputs(&inputs[first_data_index..]);
         for Input { record, base_batch, .. } in inputs.drain(first_data_index..) {
             let base_batch =
                 base_batch.filter(|batch| logs_edits && state.queue.is_edit_base(*batch));
@@ -188,9 +190,17 @@ impl Writer {
             transaction.get(watch.key.view());
         }
         let reply = evaluate(transaction);
+        let dependency = self.check_script_reads(state, transaction);
         if !transaction.blocks.missing_keys.is_empty() {
             return Err(WriteError::Erased);
         }
+        let read_wait = match dependency {
+            ReadDependency::Wait(wait) => Some(wait),
+            ReadDependency::NextPass if !transaction.is_refused() => {
+                return Ok(WriteError::NotJournaled.into());
+            }
+            ReadDependency::None | ReadDependency::NextPass => None,
+        };
         let is_journaled = !transaction.deletions.journaled_positions.is_empty();
         if is_journaled && !request.has_ticket {
             return Err(WriteError::NotJournaled);
@@ -243,7 +253,7 @@ impl Writer {
             let record = RequestRecord {
                 id_time_ms: request_id.id_time_ms,
                 recorded_at_ms: now_ms,
-                is_journaled,
+                is_journaled: is_journaled || read_wait.is_some(),
                 outcome,
             };
             transaction.add_write(record.to_record(request_id.get_key()));
@@ -267,7 +277,7 @@ impl Writer {
                 result: Ok(outcome),
                 batch: batch.unwrap_or(0),
                 may_apply: false,
-                journal: None,
+                journal: read_wait,
             });
         }
         let queued_bytes = transaction.get_queued_bytes();
@@ -316,7 +326,7 @@ impl Writer {
             result: Ok(Outcome { reply, confirmation: None }),
             batch,
             may_apply: true,
-            journal,
+            journal: journal.or(read_wait),
         })
     }
 

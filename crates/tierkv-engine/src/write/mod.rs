@@ -13,6 +13,7 @@ mod loading;
 mod overload;
 mod queue;
 mod restore_entries;
+mod script_reads;
 mod submit;
 mod ticket;
 mod transaction;

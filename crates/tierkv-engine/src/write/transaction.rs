@@ -22,6 +22,7 @@ use super::batch::{MAX_COPIED_BYTES, get_memory_bytes};
 use super::blocks::Blocks;
 use super::deletions::Deletions;
 use super::inputs::InputReader;
+use super::script_reads::ScriptReads;
 use crate::clock::TimeBounds;
 use crate::engine::Engine;
 use crate::error::WriteError;
@@ -101,6 +102,7 @@ pub struct Transaction<'a> {
     pub(super) limit_error: Option<WriteError>,
     pub(super) deletions: Deletions<'a>,
     pub(super) blocks: Blocks<'a>,
+    pub(super) script_reads: ScriptReads,
     pub(super) has_watch_failed: bool,
     /// What the request record holds instead of the reply, if that has stored data.
     pub recorded_reply: Option<Vec<u8>>,
@@ -133,6 +135,7 @@ impl<'a> Transaction<'a> {
             limit_error: None,
             deletions: Deletions::new(ledger),
             blocks: Blocks::new(ledger, inputs),
+            script_reads: ScriptReads::default(),
             has_watch_failed: false,
             recorded_reply: None,
             misuse: None.into(),
@@ -221,6 +224,10 @@ impl<'a> Transaction<'a> {
     #[inline]
     pub(super) fn has_writes(&self) -> bool {
         self.memory_bytes > 0
+    }
+
+    pub(super) fn has_data_writes(&self) -> bool {
+        (self.versions.iter()).any(|each| each.is_written && !is_request(each.get_key().position))
     }
 
     #[inline]

@@ -119,6 +119,7 @@ impl<'a> ScriptRunner<'a> {
             caller,
             rights: KeyRights::decode_rights(caller.encoded_rights)
                 .filter(|_| !is_bug_planted("script_ignores_rights")),
+            may_write: command.is_write(),
             keyspace,
             undeclared_bytes: &mut self.undeclared_bytes,
             has_logged_refusal: &mut self.has_logged_refusal,
@@ -137,6 +138,7 @@ struct ScriptHost<'a, 'k, 't> {
     scripts: &'a Scripts,
     caller: ScriptCaller<'a>,
     rights: Option<KeyRights>,
+    may_write: bool,
     /// Absent if the request has no key, and so no slot.
     keyspace: Option<&'a mut TransactionKeyspace<'k, 't>>,
     undeclared_bytes: &'a mut usize,
@@ -194,7 +196,11 @@ impl Host for ScriptHost<'_, '_, '_> {
         let keyspace = self.keyspace.as_mut()?;
         if command.needs_old_value(arguments) {
             for key in command.get_keys(arguments) {
-                if !keyspace.transaction.require_input(keyspace.hash_key(key)) {
+                let hashed_key = keyspace.hash_key(key);
+                if self.may_write {
+                    keyspace.transaction.record_script_read(hashed_key);
+                }
+                if !keyspace.transaction.require_input(hashed_key) {
                     record_probe("server.script_reads_undeclared_key");
                     *self.undeclared_bytes += key.len() + LOAD_OVERHEAD_BYTES;
                     (*self.undeclared_bytes <= MAX_UNDECLARED_BYTES).then_some(())?;
