@@ -7,6 +7,7 @@ use tierkv_runtime::instrument::take_probe_counts;
 use tierkv_server::{Port, ServerConfig};
 use tokio::time::sleep;
 
+use crate::collections::run_transaction;
 use crate::harness::{Deployment, start_single_node};
 
 #[tokio::test(start_paused = true)]
@@ -50,4 +51,40 @@ async fn script_that_read_a_disputed_time_applies_when_it_is_repeated() {
             .check_steps(false, &[(&commands[0], expected[0]), (&commands[1], expected[1])])
             .await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeat_shows_each_failure_and_no_stored_data() {
+    let node = start_single_node(ServerConfig::default()).await;
+    let mut client = node.connect_to_port(Port::Proxy);
+    client.run_pipeline(&["SET k secret", "RPUSH {k}list secret secret secret"]).await;
+    let cases = [
+        ("EVAL error(redis.call('GET','k')) 1 k", "*[:1 -ERR", "changed nothing"),
+        ("EVAL return{err=redis.call('GET','k')} 1 k", "*[:2 -ERR", "returned an error"),
+        ("LPOP k", "*[:3 -WRONGTYPE", "wrong kind"),
+    ];
+    for (id, (command, expected_start, expected_text)) in cases.into_iter().enumerate() {
+        let transaction = [&format!("ONCE k {id}"), "INCR {k}count", command, "LPOP {k}list"];
+        assert!(run_transaction(&mut client, &transaction).await.ends_with("$secret]"));
+        let reply = run_transaction(&mut client, &transaction).await.replace('\t', " ");
+        assert!(reply.starts_with(expected_start) && reply.contains(expected_text), "{reply}");
+        assert!(reply.contains(" -APPLIED") && !reply.contains("secret"), "{reply}");
+    }
+    let command = "ONCE k single EVAL return{err=redis.call('GET','k')} 1 k";
+    client
+        .check_steps(false, &[(command, "-secret"), (command, "-ERR this request already ran")])
+        .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_beyond_the_reply_limit_refuses_its_whole_transaction() {
+    let config = ServerConfig { client_buffer_bytes: 64 << 20, ..ServerConfig::default() };
+    let node = start_single_node(config).await;
+    let mut client = node.connect_to_port(Port::Proxy);
+    client.run_pipeline(&["SETRANGE k 10000000 x", "RPUSH {k}list a"]).await;
+    let reads = ["GET k"; 5];
+    let transaction = [&["INCR {k}count"][..], &reads, &["LPOP {k}list"]].concat();
+    let reply = run_transaction(&mut client, &transaction).await;
+    assert!(reply.starts_with("-ERR the reply to EXEC is too large"), "{reply:.80}");
+    client.check_steps(false, &[("LLEN {k}list", ":1"), ("EXISTS {k}count", ":0")]).await;
 }

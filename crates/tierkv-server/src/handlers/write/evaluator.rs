@@ -1,5 +1,7 @@
 //! Runs the commands of a script under the namespace's write lock, and accounts for their reply.
 
+mod recorded_reply;
+
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -14,6 +16,7 @@ use tierkv_lua::Outcome;
 use tierkv_runtime::instrument::record_probe;
 use tierkv_runtime::{MemoryPool, Reservation};
 
+use self::recorded_reply::{ReplyContent, ReplyParts, redact_reply};
 use super::keyspace::TransactionKeyspace;
 use super::script_runner::{EarlierRuns, ScriptRunner};
 use crate::failure::Failure;
@@ -28,11 +31,8 @@ use crate::security::{AuditEvent, AuditLog, OK_OUTCOME, PendingEvent};
 /// A reply above this size counts against the client buffers while it waits for its commit.
 const LARGE_REPLY_BYTES: usize = 4 * 1024;
 pub(crate) const REPLY_TOO_LARGE: &str = "ERR the command ran, but the reply to EXEC is too large";
-/// A request record holds no stored data, so it gets this in place of a reply that has some.
-const APPLIED_REPLY: &str =
-    "-APPLIED this request already ran, and its reply is not kept because it held stored data\r\n";
-/// The same for the error of a script, which may quote stored data.
-const FAILED_SCRIPT_REPLY: &str = "-ERR this request already ran; its script failed and changed nothing, and its error is not kept\r\n";
+const WRITE_BEYOND_REPLY_LIMIT: &str =
+    "the reply to EXEC is too large, so no part of the transaction was applied; split it";
 
 pub(super) struct Step {
     pub command: &'static Command,
@@ -185,17 +185,20 @@ impl Evaluator {
             false => ReplyWriter::new(&mut reply, self.protocol),
         };
         let mut writer = writer.with_max_reply_bytes(pool.map_or(usize::MAX, get_max_reply_bytes));
-        let mut erasure = None;
+        let (mut erasure, mut parts) = (None, ReplyParts::new());
         if transaction.has_watch_failed() {
             writer.write_null_array();
         } else if pool.is_some_and(|pool| pool.get_used_bytes() >= pool.get_limit_bytes()) {
             record_probe("server.evaluation_without_client_buffers");
             transaction.refuse_request(WriteError::ClientBuffersFull);
         } else {
-            erasure = self.run_steps(transaction, &mut writer);
+            erasure = self.run_steps(transaction, &mut writer, &mut parts);
         }
         if let Some(pending) = &self.erasure {
             pending.lock().event = erasure.filter(|_| !transaction.is_refused());
+        }
+        if transaction.is_refused() {
+            parts.clear();
         }
         if let Some(error) = transaction.take_block_refusal() {
             let failure = match error {
@@ -212,6 +215,7 @@ impl Evaluator {
             writer.truncate(0);
             writer.write_error(Failure::Invalid(message.into()).describe(0));
         }
+        transaction.recorded_reply = redact_reply(&reply, &parts);
         if let Some(memory) = self.reply_memory.as_ref().filter(|_| reply.len() > LARGE_REPLY_BYTES)
         {
             *memory.reservation.lock() = Some(memory.pool.force_reserve(reply.capacity()));
@@ -219,11 +223,13 @@ impl Evaluator {
         reply
     }
 
-    /// Returns the erasures of its Lua scripts, if the node has an audit log.
+    /// Returns the erasures of its Lua scripts, if the node has an audit log. It fills `parts` if the
+    /// request has an ID.
     fn run_steps(
         &mut self,
         transaction: &mut Transaction,
         writer: &mut ReplyWriter<'_>,
+        parts: &mut ReplyParts,
     ) -> Option<AuditEvent> {
         let start_run = |scripts| ScriptRunner::start_run(scripts, &self.earlier_runs);
         let mut runner = match self.scripts.as_deref().map(start_run).transpose() {
@@ -240,28 +246,32 @@ impl Evaluator {
         let mut work_bytes = 0;
         for step in &self.steps {
             let start = writer.get_length();
-            let is_full = start > writer.get_max_reply_bytes();
             let mut outcome = None;
-            if let Some(runner) = runner.as_mut().filter(|_| step.command.is_script()) {
+            if start > writer.get_max_reply_bytes() {
+                // A command that gets an error must change nothing.
+                if step.command.is_write() {
+                    let error = WriteError::TooLarge(WRITE_BEYOND_REPLY_LIMIT);
+                    keyspace.transaction.refuse_request(error);
+                }
+                writer.write_error(REPLY_TOO_LARGE);
+            } else if let Some(runner) = runner.as_mut().filter(|_| step.command.is_script()) {
                 outcome = Some(runner.run_on_keyspace(step, &mut keyspace, writer));
-            } else if !is_full || step.command.kind != CommandKind::Read {
+            } else {
                 step.run(&mut keyspace, writer);
             }
-            if is_full {
-                writer.truncate(start);
-                writer.write_error(REPLY_TOO_LARGE);
-            }
-            let may_hold_data = || match outcome {
-                Some(outcome) => outcome != Outcome::ReturnedNumbers,
-                None => {
-                    !step.command.is_reply_storable(step.arguments.view())
-                        && writer.has_bulk_since(start)
-                }
-            };
-            if self.is_recorded && may_hold_data() {
-                let has_failed = outcome == Some(Outcome::Failed) && !self.is_transaction;
-                let reply = if has_failed { FAILED_SCRIPT_REPLY } else { APPLIED_REPLY };
-                keyspace.transaction.recorded_reply = Some(reply.into());
+            if self.is_recorded {
+                let content = match outcome {
+                    Some(Outcome::ReturnedNumbers) => ReplyContent::Storable,
+                    Some(Outcome::ReturnedString) => ReplyContent::MayHoldData,
+                    Some(Outcome::Failed | Outcome::NotStarted) => ReplyContent::ScriptFailure,
+                    None if !step.command.is_reply_storable(step.arguments.view())
+                        && writer.has_bulk_since(start) =>
+                    {
+                        ReplyContent::MayHoldData
+                    }
+                    None => ReplyContent::Storable,
+                };
+                parts.push((start, content));
             }
             work_bytes += estimate_work_bytes(
                 step.command,

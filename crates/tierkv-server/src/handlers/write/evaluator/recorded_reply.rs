@@ -1,0 +1,42 @@
+//! What a request record holds in place of a reply with stored data (W3).
+
+use smallvec::SmallVec;
+
+const APPLIED_REPLY: &[u8] =
+    b"-APPLIED this request already ran, and its reply is not kept because it held stored data\r\n";
+/// The error of a script may quote stored data.
+const FAILED_SCRIPT_REPLY: &[u8] = b"-ERR this request already ran; its script failed and changed nothing, and its error is not kept\r\n";
+const RETURNED_ERROR_REPLY: &[u8] = b"-ERR this request already ran; its script kept its writes and returned an error, which is not kept\r\n";
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum ReplyContent {
+    Storable,
+    MayHoldData,
+    /// The error of a script whose writes were undone.
+    ScriptFailure,
+}
+
+/// The offset in the request's reply, and the content, of the reply to each command.
+pub(super) type ReplyParts = SmallVec<[(usize, ReplyContent); 2]>;
+
+/// Returns `None` if the record may hold `reply`. If no command failed, one `APPLIED` stands for all of
+/// it. Otherwise each command keeps an element, so that a repeat shows the same failures.
+pub(super) fn redact_reply(reply: &[u8], parts: &ReplyParts) -> Option<Vec<u8>> {
+    let is_error = |start: usize| reply.get(start) == Some(&b'-');
+    if parts.iter().all(|(_, content)| *content == ReplyContent::Storable) {
+        return None;
+    } else if !parts.iter().any(|(start, _)| is_error(*start)) {
+        return Some(APPLIED_REPLY.to_vec());
+    }
+    let mut redacted = reply[..parts[0].0].to_vec();
+    let ends = parts[1..].iter().map(|(start, _)| *start).chain([reply.len()]);
+    for (&(start, content), end) in parts.iter().zip(ends) {
+        redacted.extend_from_slice(match content {
+            ReplyContent::Storable => &reply[start..end],
+            ReplyContent::ScriptFailure => FAILED_SCRIPT_REPLY,
+            ReplyContent::MayHoldData if is_error(start) => RETURNED_ERROR_REPLY,
+            ReplyContent::MayHoldData => APPLIED_REPLY,
+        });
+    }
+    Some(redacted)
+}
