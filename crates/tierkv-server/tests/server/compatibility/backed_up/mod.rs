@@ -125,14 +125,12 @@ async fn released_buckets_and_backups_are_served_promoted_and_restored() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "wrong reply")]
-async fn known_bug_long_keys_that_a_release_recreated_are_readable() {
+async fn long_keys_that_a_release_recreated_are_readable() {
     check_releases(RECREATED_GROUP).await;
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "wrong reply")]
-async fn known_bug_request_with_a_stored_oom_applies_once() {
+async fn request_with_a_stored_oom_applies_once() {
     check_releases(OOM_GROUP).await;
 }
 
