@@ -1,6 +1,6 @@
 # The repeat of a transaction hid its failed script behind `APPLIED`
 
-- ID: 0.3/clients-6
+- ID: 0.3/clients-6, 0.3/connectors-5
 - State: fixed
 - Found by: an independent model tester
 - Test: `repeat_shows_each_failure_and_no_stored_data` in `crates/tierkv-server/tests/server/request_records.rs`, and `test_the_replay_of_a_transaction_with_a_failed_script_fails_too` in `tests/clients/test_package_repeats.py`

@@ -15,8 +15,11 @@ from redis.typing import EncodableT, KeyT
 from tierkv.command_table import list_keys
 from tierkv.errors import (
     CLIENT_ERRORS,
+    ExpiredRequestIdError,
     IndeterminateError,
     NotErasedError,
+    UsedRequestIdError,
+    convert_applied_elements,
     get_outcome_error,
     has_error_code,
     is_transient,
@@ -97,7 +100,8 @@ class Client:
 
         def send_transaction(once_id: str, _: bool) -> list[Any]:
             once = ("ONCE", keys[0], once_id)
-            return list(self._send_commands(keys[0], ("MULTI",), once, *encoded, ("EXEC",)))
+            replies = self._send_commands(keys[0], ("MULTI",), once, *encoded, ("EXEC",))
+            return convert_applied_elements(replies)
 
         return self._run_once(request_id, send_transaction)
 
@@ -116,15 +120,15 @@ class Client:
             raise ValueError("commands repeats a key; use execute_transaction for ordered writes")
         batch_id = resolve_request_id(request_id)
         requests: list[Request] = [
-            (key, ("ONCE", key, _derive_request_id(batch_id, index), *encoded[index]))
-            for index, key in enumerate(keys)
+            (key, ("ONCE", key, _derive_request_id(batch_id, key), *arguments))
+            for key, arguments in zip(keys, encoded, strict=True)
         ]
         replies: dict[int, Any] = {}
 
         def send_unanswered(batch_id: str, is_repeat: bool) -> list[Any]:
             indexes = [index for index in range(len(keys)) if index not in replies]
             results = self._router.send_requests([requests[index] for index in indexes])
-            unresolved = None
+            unresolved: list[Exception] = []
             for index, result in zip(indexes, results, strict=True):
                 outcome = None
                 if isinstance(result, Exception):
@@ -132,11 +136,11 @@ class Client:
                 if isinstance(outcome, IndeterminateError) or isinstance(
                     result, AuthenticationError
                 ):
-                    unresolved = result
+                    unresolved.append(result)
                 else:
                     replies[index] = outcome or result
-            if unresolved is not None:
-                raise unresolved
+            if unresolved:
+                raise max(unresolved, key=_rank_uncertainty)
             return [replies[index] for index in range(len(keys))]
 
         return self._run_once(batch_id, send_unanswered)
@@ -235,13 +239,23 @@ class Client:
             raise
 
 
-def _derive_request_id(batch_id: str, index: int) -> str:
-    """Return an ID for command `index` that keeps the time and version of `batch_id`."""
+def _rank_uncertainty(error: Exception) -> tuple[bool, bool, bool]:
+    """Order the errors of a batch, so that the highest one is true of the whole batch."""
+    outcome = get_outcome_error(error, "", is_repeat=True)
+    return (
+        is_transient(error),
+        not isinstance(outcome, ExpiredRequestIdError),
+        not isinstance(outcome, UsedRequestIdError),
+    )
+
+
+def _derive_request_id(batch_id: str, key: bytes) -> str:
+    """Return an ID for the command of `key` that keeps the time and version of `batch_id`."""
     try:
         batch_bits = uuid.UUID(batch_id).int
     except ValueError:
         raise ValueError("in a batch, request_id must be a UUID") from None
-    digest = hashlib.sha256(f"{batch_bits} {index}".encode()).digest()
+    digest = hashlib.sha256(f"{batch_bits} ".encode() + key).digest()
     # The low 62 bits of a UUID hold neither its time, its version nor its variant.
     derived_id = uuid.UUID(int=batch_bits ^ (int.from_bytes(digest[:8], "big") >> 2))
     # Such an early time belongs to a hexadecimal digest. Without hyphens, an ID never expires.

@@ -17,6 +17,7 @@ READ_COMMANDS = {
     *("GETBIT", "BITCOUNT", "BITPOS", "BITFIELD_RO", "PFCOUNT", "HRANDFIELD"),
     *("EVAL_RO", "EVALSHA_RO"),
 }
+SCRIPT_COMMANDS = {"EVAL", "EVALSHA", "EVAL_RO", "EVALSHA_RO"}
 _KEY_RANGES = {
     **dict.fromkeys(["DEL", "UNLINK", "ERASE"], slice(1, None)),
     **dict.fromkeys(["SUNIONSTORE", "SINTERSTORE", "SDIFFSTORE", "PFMERGE"], slice(1, None)),

@@ -5,12 +5,13 @@ import re
 import time
 from collections import Counter
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
 
 from redis.asyncio import ConnectionPool
 from redis.asyncio.connection import AbstractConnection
-from redis.exceptions import MaxConnectionsError, ResponseError
+from redis.exceptions import MaxConnectionsError, RedisError, ResponseError
 
 from tierkv.errors import HandshakeError, is_write_result
 
@@ -109,7 +110,12 @@ class EntryConnections:
             await closed.redis.disconnect(nowait=True)
 
     async def close(self) -> None:
-        await asyncio.gather(*(entry.redis.disconnect() for entry in (*self._idle, *self._busy)))
+        async def disconnect_entry(entry: EntryConnection) -> None:
+            # A node that does not answer the TLS shutdown changes the outcome of no request.
+            with suppress(RedisError, OSError):
+                await entry.redis.disconnect()
+
+        await asyncio.gather(*map(disconnect_entry, (*self._idle, *self._busy)))
 
     def _remove_busy_connection(self, connection: EntryConnection) -> None:
         self._busy.remove(connection)

@@ -1,6 +1,7 @@
 """The package's exceptions, and the classification of those from redis-py."""
 
 from collections.abc import Sequence
+from typing import Any
 
 from redis import exceptions
 
@@ -84,6 +85,8 @@ _ACCESS_ERRORS = (
 _NODE_FAULTS = ("Protocol error", "internal error")
 # Prefixes of `ERR` replies that depend on a node's release or settings.
 _NODE_LIMITS = ("unknown command", "invalid forwarded request", "a write of", "the direct port")
+# The codes of the errors that are the result of the write, also in reply to a repeat.
+_FINAL_CODES = ("ERR", "WRONGTYPE", "INVALIDOBJ", "CROSSSLOT", "ERASED", "LOSTDELETES")
 
 
 def has_error_code(error: BaseException, codes: Sequence[str]) -> bool:
@@ -146,6 +149,21 @@ def is_write_result(error: BaseException) -> bool:
     )
 
 
+def _has_final_code(error: BaseException) -> bool:
+    # redis-py moves the codes that it knows from the message to `status_code`.
+    code = getattr(error, "status_code", None) or str(error).partition(" ")[0]
+    is_final = code in _FINAL_CODES or not code.isupper()
+    return is_final and not str(error).startswith(_NODE_LIMITS)
+
+
+def convert_applied_elements(replies: Sequence[Any]) -> list[Any]:
+    """Return the `replies` of a transaction, with `AlreadyAppliedError` for each that was not kept."""
+    return [
+        AlreadyAppliedError(str(reply)) if has_error_code(reply, ["APPLIED"]) else reply
+        for reply in replies
+    ]
+
+
 def get_outcome_error(error: Exception, request_id: str, *, is_repeat: bool) -> Exception | None:
     """Return the package's exception for a write whose last attempt got `error`, if it has one.
 
@@ -153,7 +171,8 @@ def get_outcome_error(error: Exception, request_id: str, *, is_repeat: bool) -> 
     """
     outcome: Exception
     is_denied = _is_access_error(error) and not is_transient(error)
-    is_denied |= str(error).startswith(_NODE_LIMITS)
+    # An error such as NOSCRIPT is that of this attempt only.
+    is_denied |= is_write_result(error) and not _has_final_code(error)
     if _is_expired_id(error):
         has_run = has_error_code(error, ["APPLIED"]) or "already ran" in str(error)
         outcome = (UsedRequestIdError if has_run else ExpiredRequestIdError)(request_id)

@@ -1,17 +1,20 @@
 """Sends queued writes in batches, and repeats each with its request ID until it has an outcome.
 
 One batch is in flight at a time. A node can refuse a write and apply the next one, so two writes
-of one key share a batch only if their order does not matter.
+of one key share a batch only if their order does not matter. A script may use keys that it does
+not declare, so it counts as a write of its whole slot.
 """
 
 import asyncio
 import time
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import islice
 from typing import Any
 
-from tierkv.command_table import list_keys
+from redis.crc import key_slot
+
+from tierkv.command_table import SCRIPT_COMMANDS, list_keys
 from tierkv.errors import (
     AlreadyAppliedError,
     ErasedError,
@@ -20,6 +23,7 @@ from tierkv.errors import (
     NotSentError,
     UsedRequestIdError,
     WriterFailedError,
+    convert_applied_elements,
     get_outcome_error,
     is_transient,
     is_write_result,
@@ -36,6 +40,8 @@ _EXPIRATIONS = {"EXPIRE", "PEXPIRE", "HEXPIRE", "HPEXPIRE"}
 @dataclass(eq=False, slots=True)
 class _Write:
     keys: set[bytes]
+    slot: int
+    has_script: bool
     # Writes with equal values commute.
     commutation_class: object
     request_id: str
@@ -50,6 +56,22 @@ class _Write:
     is_finished: bool = False
 
 
+@dataclass(slots=True)
+class _SlotUses:
+    """The slots of some writes, which later writes must follow if either has a script."""
+
+    slots: set[int] = field(default_factory=set)
+    script_slots: set[int] = field(default_factory=set)
+
+    def add_write(self, write: _Write) -> None:
+        self.slots.add(write.slot)
+        if write.has_script:
+            self.script_slots.add(write.slot)
+
+    def has_conflict(self, write: _Write) -> bool:
+        return write.slot in (self.slots if write.has_script else self.script_slots)
+
+
 def _get_commutation_class(commands: Sequence[Command], names: Sequence[str]) -> object:
     """Increments commute, also if each is followed by the same relative expiration."""
     if not all(name in _INCREMENTS or name in _EXPIRATIONS for name in names):
@@ -59,7 +81,9 @@ def _get_commutation_class(commands: Sequence[Command], names: Sequence[str]) ->
 
 
 def _find_error(replies: Sequence[Any]) -> Exception | None:
-    return next((reply for reply in replies if isinstance(reply, Exception)), None)
+    """Return the first error. One that only stands for a reply which was not kept comes last."""
+    errors = [reply for reply in replies if isinstance(reply, Exception)]
+    return min(errors, key=lambda error: isinstance(error, AlreadyAppliedError), default=None)
 
 
 def _select_batch(queue: Sequence[_Write]) -> list[_Write]:
@@ -68,9 +92,12 @@ def _select_batch(queue: Sequence[_Write]) -> list[_Write]:
     batch_bytes = 0
     # None marks a key with a write that waits for a later batch.
     classes: dict[bytes, object] = {}
+    slot_uses = _SlotUses()
     for write in queue:
         own_class = write.commutation_class
         is_ready = all(classes.get(key, own_class) == own_class for key in write.keys)
+        is_ready &= not slot_uses.has_conflict(write)
+        slot_uses.add_write(write)
         classes.update(dict.fromkeys(write.keys, own_class if is_ready else None))
         if is_ready:
             batch.append(write)
@@ -162,7 +189,15 @@ class WriteQueue:
         commutation_class = _get_commutation_class(commands, names)
         future = asyncio.get_running_loop().create_future()
         return _Write(
-            set(keys), commutation_class, request_id, request, len(frames), future, is_submitted
+            set(keys),
+            key_slot(keys[0]),
+            not SCRIPT_COMMANDS.isdisjoint(names),
+            commutation_class,
+            request_id,
+            request,
+            len(frames),
+            future,
+            is_submitted,
         )
 
     async def _acquire_capacity(self, write: _Write) -> None:
@@ -241,6 +276,8 @@ class WriteQueue:
                 if not is_write_result(result) and not isinstance(result, ExpiredRequestIdError):
                     failures[write] = result
                     continue
+            elif write.reply_count > 1 and isinstance(result, list):
+                result = convert_applied_elements(result)
             self._finish_write(write, result)
         for write, error in failures.items():
             self._finish_write(write, error)
@@ -249,11 +286,16 @@ class WriteQueue:
 
     def _list_dependent_writes(self, failed_writes: Iterable[_Write]) -> list[_Write]:
         """Return the writes that must not run before the caller has repeated `failed_writes`."""
-        keys = {key for write in failed_writes for key in write.keys}
+        keys: set[bytes] = set()
+        slot_uses = _SlotUses()
+        for write in failed_writes:
+            keys |= write.keys
+            slot_uses.add_write(write)
         dependent_writes = []
         for write in self._list_writes():
-            if not write.is_finished and write.keys & keys:
+            if not write.is_finished and (write.keys & keys or slot_uses.has_conflict(write)):
                 keys |= write.keys
+                slot_uses.add_write(write)
                 dependent_writes.append(write)
         return dependent_writes
 
@@ -277,7 +319,8 @@ class WriteQueue:
         if write.has_capacity:
             self._capacity.release()
         # With several keys, the refusal has also discarded the writes and deletes of the others.
-        is_only_key_erased = isinstance(result, ErasedError) and len(write.keys) == 1
+        has_one_key = len(write.keys) == 1 and not write.has_script
+        is_only_key_erased = isinstance(result, ErasedError) and has_one_key
         self.erased_count += is_only_key_erased
         if write.is_submitted and not self._failure and not is_only_key_erased:
             error = _find_error(result if isinstance(result, list) else [result])

@@ -12,8 +12,9 @@ from tierkv.write_queue import WriteQueue
 class Writer:
     """Pipelines the writes of one consumer. Get one from `AsyncClient.create_writer`.
 
-    Writes of one key run in the order of their `submit` calls. After its first failed write the
-    writer sends nothing more, and every `flush` raises. Replay the stream with a new writer.
+    Writes of one key run in the order of their `submit` calls, and so do a script and the other
+    writes of its slot. After its first failed write the writer sends nothing more, and every
+    `flush` raises. Replay the stream with a new writer.
     """
 
     def __init__(self, queue: WriteQueue, on_close: Callable[[], None]) -> None:
@@ -30,7 +31,7 @@ class Writer:
 
     @property
     def erased_count(self) -> int:
-        """The number of single-key writes that got `ErasedError`. They do not fail the writer."""
+        """The number of single-key writes, except scripts, whose `ErasedError` was skipped."""
         return self._queue.erased_count
 
     async def submit(self, *commands: Command, request_id: str) -> "asyncio.Future[Any]":
