@@ -7,7 +7,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use tierkv_admin::RestoreOptions;
+use tierkv_admin::{Problem, RestoreOptions};
 use tierkv_cluster::upgrade_cluster;
 use tierkv_format::FeatureSet;
 use tierkv_runtime::Env;
@@ -64,9 +64,13 @@ impl Fixture<'_> {
 
     /// Checks the stored objects, then those that this version has rewritten, then the upgraded ones.
     async fn check_bucket(&self, pair: &BucketPair, deployment: &Deployment, state: State) {
+        let expected = fs::read_to_string(self.directory.join(EXPECTED_FILE_NAME)).unwrap();
+        let lost_key_count = expected.lines().filter(|line| line.contains("\t-CORRUPT")).count();
         for pass in 0..3 {
             let admin = pair.open_admin(deployment).await;
-            assert_eq!(admin.verify(&[]).await.unwrap().count_damaged_objects(), 0);
+            let report = admin.verify(&[]).await.unwrap();
+            assert_eq!(report.count_damaged_objects(), lost_key_count);
+            assert!(report.findings.iter().all(|finding| finding.problem == Problem::LostEdit));
             let [node] = deployment.start_nodes().await;
             self.check_replies(&node, state).await;
             if pass == 1 {
