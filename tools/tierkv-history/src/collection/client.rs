@@ -203,6 +203,13 @@ impl<'a> CollectionClient<'a> {
         for (request, index) in std::mem::take(&mut self.pipeline) {
             let outcome = match replies.get(index) {
                 None => RowOutcome::Uncertain,
+                // The repeat of a transaction with a failed command lacks only the stored data.
+                Some((Ok(texts), _))
+                    if request.id.is_some()
+                        && texts.iter().any(|text| text.starts_with("APPLIED ")) =>
+                {
+                    RowOutcome::Applied
+                }
                 Some((Ok(texts), _)) => RowOutcome::Completed(
                     texts.iter().flat_map(|text| self.keys.list_numbers(text)).collect(),
                 ),
