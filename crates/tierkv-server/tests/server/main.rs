@@ -28,6 +28,7 @@ mod hidden_closes;
 mod import;
 mod ingest;
 mod interleavings;
+mod journaled_scripts;
 mod key_copies;
 mod keyless_scripts;
 mod keyspace;

@@ -2,7 +2,7 @@
 //!
 //! Time is simulated and starts when the bucket was written, so the real date does not matter.
 
-mod backed_up;
+pub mod backed_up;
 mod generator;
 
 use std::fs;

@@ -1,7 +1,7 @@
 //! Buckets with a backup, collections, scripts, a snapshot, a drop and erase blocks.
 
 mod generator;
-mod tools;
+pub mod tools;
 
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -1,0 +1,43 @@
+//! Scripts that read the result of a delete which the backup lacks (Z4).
+
+use std::time::Duration;
+
+use tierkv_runtime::Env;
+use tierkv_runtime::instrument::plant_bug;
+use tierkv_store::{Fault, FaultRule};
+use tokio::time::sleep;
+
+use crate::compatibility::backed_up::tools::BucketPair;
+
+/// Returns the reply to the retry of a conditional delete, while the backup's bucket is down.
+async fn retry_delete(restarts_owner: bool) -> String {
+    let pair = BucketPair::new(Env::for_test(1));
+    let [mut node] = pair.source.start_nodes().await;
+    assert_eq!(node.connect().call("SET k 1").await, "+OK");
+    pair.run_pass().await.unwrap();
+    pair.backup.backend.set_faults([FaultRule::new(Fault::Unavailable)]);
+    let delete = "EVAL return(redis.call('GET','k')and(redis.call('DEL','k'))) 1 k";
+    assert!(node.connect().call(delete).await.starts_with("-INDETERMINATE"));
+    if restarts_owner {
+        for namespace in node.cluster.list_owned_namespaces() {
+            namespace.flush_memtable().await.unwrap();
+        }
+        node.cluster.shut_down().await;
+        node = pair.source.start_node(1).await;
+        sleep(Duration::from_secs(10)).await;
+    }
+    node.connect().call(delete).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn retry_that_finds_nothing_to_delete_is_not_acknowledged() {
+    for (bug, expected) in
+        [(None, "-INDETERMINATE"), (Some("script_read_ignores_journal"), "$null")]
+    {
+        plant_bug(bug);
+        for restarts_owner in [false, true] {
+            let reply = retry_delete(restarts_owner).await;
+            assert!(reply.starts_with(expected), "{bug:?}, {restarts_owner}: {reply}");
+        }
+    }
+}
