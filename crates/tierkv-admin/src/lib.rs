@@ -35,7 +35,10 @@ use tierkv_runtime::{Env, MemoryPool};
 use tierkv_store::{Download, Object, Priority, Store, StoreError};
 use tierkv_tree::{TreeConfig, TreeContext};
 
-pub use backup::{Backup, BackupEnded, BackupRepairSummary, PassSummary, PromotionSummary};
+pub use backup::{
+    Backup, BackupEnded, BackupRepairSummary, BackupSource, DestructionEvidence, ForgetOutcome,
+    PassSummary, PromotionSummary,
+};
 pub use cluster_record::store_record_copies;
 pub use finding::{Finding, ObjectKind, Problem};
 pub use inspect::format_outline;

@@ -35,9 +35,11 @@ define_statistics! {
         is_backup_continuous: bool => Gauge,
         /// Whether deletes get `INDETERMINATE`, because the backup's bucket does not take them.
         is_backup_failing: bool => Gauge,
+        /// Whether the backup belongs to another bucket, of which this one is a copy.
+        is_backup_foreign: bool => Gauge,
         /// The memory of the committed deletes that wait for their upload to the backup.
         backup_queue_bytes: u64 => Gauge,
-        /// The buckets from before a promotion. Erasure waits until they are forgotten.
+        /// The buckets from before a promotion, and the detached backups. Erasure waits until they are forgotten.
         former_store_count: u64 => Gauge.with_name("former_stores"),
         /// The length of the interval on which the clocks disagree, or 0.
         clock_dispute_ms: u64 => Gauge.with_name_in_seconds("clock_dispute_seconds"),
@@ -110,6 +112,7 @@ impl EngineStatistics {
             backup_lag_ms: backup.as_ref().map_or(0, |link| link.get_lag_ms()),
             is_backup_continuous: backup.as_ref().is_some_and(|link| link.is_continuous()),
             is_backup_failing: backup.as_ref().is_some_and(|link| link.is_failing()),
+            is_backup_foreign: backup.as_ref().is_some_and(|link| link.is_foreign()),
             backup_queue_bytes: backup.map_or(0, |link| link.get_queued_bytes() as u64),
             former_store_count: engine.backup.get_former_store_count() as u64,
             queue_bytes: engine.queue_memory.get_used_bytes() as u64,

@@ -37,7 +37,7 @@ pub struct ClusterRecord {
     pub backup: Option<BackupLocation>,
     /// Present while this bucket is a backup, on which no node may run.
     pub source: Option<BackupLocation>,
-    /// The sources from before a promotion. Erasure waits until they are forgotten (Z7).
+    /// The sources from before a promotion, and detached backups. Erasure waits until they are forgotten (Z7).
     pub former_stores: Vec<BackupLocation>,
     /// A cutover to `backup` has begun, so no node may start (Z8).
     pub is_retired: bool,

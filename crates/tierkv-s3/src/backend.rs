@@ -40,6 +40,16 @@ impl S3Backend {
         })
     }
 
+    /// Returns the region in use, which may come from the environment. The same holds for the endpoint.
+    pub fn get_region(&self) -> &str {
+        &self.client.region
+    }
+
+    /// Returns `None` for Amazon S3.
+    pub fn get_endpoint(&self) -> Option<String> {
+        self.config.endpoint.as_ref().map(|uri| uri.to_string().trim_end_matches('/').into())
+    }
+
     pub(crate) fn record_versioning(&self) {
         if !self.is_versioned.swap(true, Ordering::Relaxed) {
             tracing::error!(

@@ -22,6 +22,14 @@ pub struct StoreReport {
     pub warnings: Vec<String>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BucketState {
+    Missing,
+    /// Versioning is enabled or suspended.
+    Versioned,
+    Unversioned,
+}
+
 /// Refuses a bucket that does not enforce conditional writes, keeps deleted data, or expires or
 /// archives objects. Aborts incomplete multipart uploads of tierkv's objects. Safe to repeat beside a running cluster.
 pub async fn check_store(env: &Env, backend: &Arc<S3Backend>) -> Result<StoreReport, SetupError> {
@@ -70,6 +78,12 @@ fn convert_denial<T: Default>(
             Err(StoreError::Unavailable { key: "the bucket".into(), cause: error.to_string() })
         }
     }
+}
+
+fn parse_versioning_status(reply: Reply) -> Result<String, BackendError> {
+    let VersioningConfiguration { status } =
+        reply.parse_configuration("VersioningConfiguration")?;
+    Ok(status)
 }
 
 /// Returns whether `key` has the form of a namespace's or stream's object, such as `n00012/log/ID`.
@@ -134,12 +148,20 @@ impl S3Backend {
         }
     }
 
+    pub async fn read_bucket_state(&self) -> Result<BucketState, BackendError> {
+        let reply = self.send_with_retries(Method::GET, "", &[("versioning", "")]).await?;
+        if reply.has_error(404, "NoSuchBucket") {
+            return Ok(BucketState::Missing);
+        }
+        let is_versioned = !parse_versioning_status(reply)?.is_empty();
+        Ok(if is_versioned { BucketState::Versioned } else { BucketState::Unversioned })
+    }
+
     /// Returns `Enabled`, `Suspended`, or an empty string if the bucket never had versioning.
     async fn read_versioning_status(&self) -> Result<String, BackendError> {
-        let reply = self.send_with_retries(Method::GET, "", &[("versioning", "")]).await?;
-        let VersioningConfiguration { status } =
-            reply.parse_configuration("VersioningConfiguration")?;
-        Ok(status)
+        parse_versioning_status(
+            self.send_with_retries(Method::GET, "", &[("versioning", "")]).await?,
+        )
     }
 
     /// Sends a bodiless, idempotent request that is outside the [`Backend`] interface.

@@ -51,7 +51,7 @@ pub(crate) struct S3Client {
     connector: Connector,
     pool: Mutex<ConnectionPool>,
     bucket_url: String,
-    region: String,
+    pub region: String,
     credentials: CredentialCache,
     /// The `Date` header of a recent reply, and when it arrived.
     clock_sample: Mutex<Option<ClockSample>>,

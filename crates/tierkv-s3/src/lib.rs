@@ -17,6 +17,6 @@ mod transfer;
 mod xml;
 
 pub use backend::S3Backend;
-pub use bucket::{StoreReport, check_store};
+pub use bucket::{BucketState, StoreReport, check_store};
 pub use config::{CredentialSource, S3Config};
 pub use error::SetupError;

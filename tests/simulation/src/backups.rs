@@ -9,7 +9,7 @@ use anyhow::Result;
 use futures::FutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tierkv_admin::{Admin, Backup};
+use tierkv_admin::{Admin, Backup, BackupSource};
 use tierkv_engine::BackupConnector;
 use tierkv_format::backup::BackupLocation;
 use tierkv_runtime::instrument::record_probe;
@@ -43,6 +43,10 @@ impl std::fmt::Debug for Connector {
 
 #[async_trait::async_trait]
 impl BackupConnector for Connector {
+    fn get_own_url(&self) -> String {
+        "s3://source".into()
+    }
+
     async fn connect(&self, _: &BackupLocation) -> Result<Arc<dyn Backend>, String> {
         Ok(Arc::new(self.0.clone()))
     }
@@ -54,8 +58,10 @@ fn create_store(world: &World, env: &Env, client: MemoryBackend) -> Store {
 
 /// Starts a process of `tierkv backup`, which reaches the second bucket through `client`.
 pub async fn start_backup(world: &Arc<World>, client: MemoryBackend) -> Result<Arc<Backup>> {
-    let [source, target] = ["s3://source", "s3://backup"]
-        .map(|url| BackupLocation { url: url.into(), ..BackupLocation::default() });
+    let connector = &Connector(client.clone());
+    let source =
+        BackupSource { connector, endpoint: None, region: None, accepts_new_endpoint: false };
+    let target = BackupLocation { url: "s3://backup".into(), ..BackupLocation::default() };
     let admin = Tool::new(world).admin;
     let copy =
         admin.register_backup(create_store(world, &world.env, client), source, target).await?;

@@ -1,8 +1,9 @@
-//! A copy of a cluster in a second bucket. See `docs/design/protocol.md`, rules Z1 to Z8.
+//! A copy of a cluster in a second bucket. See `docs/design/protocol.md`, rules Z1 to Z10.
 //!
 //! A *pass* copies every namespace, and then deletes the journal objects that it listed at its start.
 
 mod cutover;
+mod forget;
 mod namespace;
 mod objects;
 mod promotion;
@@ -18,10 +19,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+pub use forget::{DestructionEvidence, ForgetOutcome};
 use futures::{StreamExt, stream};
 use namespace::{NamespaceState, NotAnnounced};
 use objects::{delete_objects, list_journal, read_object, replace_object, retry_step};
 pub use promotion::PromotionSummary;
+pub use registration::BackupSource;
 pub use repair::BackupRepairSummary;
 use tierkv_engine::{ClusterSettings, LogReader, update_cluster_record};
 use tierkv_format::backup::{
@@ -132,7 +135,7 @@ impl Backup {
             bail!(BackupEnded("the cluster has forgotten this backup".into()));
         }
         let copy_settings = |copy: &mut ClusterRecord| {
-            if let Some(source) = copy.source.clone().filter(|_| copy.is_same_cluster(&record)) {
+            if let Some(source) = copy.source.clone().filter(|source| source.id == self.id) {
                 *copy = ClusterRecord {
                     revision: copy.revision,
                     earlier_revisions: copy.earlier_revisions.clone(),

@@ -114,6 +114,22 @@ pub(super) async fn delete_objects(
     bail!("the store did not delete {} objects", keys.len())
 }
 
+/// Returns whether any of several listings shows a manifest, log or table of a namespace or stream.
+pub(super) async fn has_namespaces(store: &Store) -> Result<bool, StoreError> {
+    const LISTING_COUNT: usize = 6;
+    let is_data = |key: &str| matches!(key.split('/').nth(1), Some("manifest" | "log" | "table"));
+    let (mut token, mut listing_count) = (None, 0);
+    while listing_count < LISTING_COUNT {
+        let page = store.list_page("", token.as_deref()).await?;
+        if page.entries.iter().any(|entry| is_data(&entry.key)) {
+            return Ok(true);
+        }
+        token = page.next_token;
+        listing_count += usize::from(token.is_none());
+    }
+    Ok(false)
+}
+
 /// Owners upload meanwhile, so listings need not agree.
 pub(super) async fn list_journal(store: &Store) -> Result<BTreeSet<String>> {
     let parse_name = |name: &str| {

@@ -1,28 +1,26 @@
-//! Connects a cluster to its backup, and forgets a destroyed bucket.
+//! Connects a cluster to its backup.
 
 use anyhow::{Context, Result, bail, ensure};
-use tierkv_engine::{EngineError, read_cluster_record, update_cluster_record};
+use tierkv_engine::{
+    BackupConnector, EngineError, is_source_store, read_cluster_record, update_cluster_record,
+};
 use tierkv_format::backup::{BackupFence, BackupLocation, FENCE_KEY};
 use tierkv_format::{ClusterRecord, Feature};
-use tierkv_store::{Store, StoreError};
+use tierkv_store::Store;
 
 use super::BackupEnded;
-use super::objects::{delete_journal, replace_object, retry_step};
+use super::objects::{has_namespaces, replace_object, retry_step};
 use crate::Admin;
 use crate::cluster_record::{recover_record, store_record_copies};
 
-/// Returns whether `store` has a manifest, log or table of any namespace or stream.
-async fn has_namespaces(store: &Store) -> Result<bool, StoreError> {
-    let is_data = |key: &str| matches!(key.split('/').nth(1), Some("manifest" | "log" | "table"));
-    let mut token = None;
-    loop {
-        let page = store.list_page("", token.as_deref()).await?;
-        let has_data = page.entries.iter().any(|entry| is_data(&entry.key));
-        if has_data || page.next_token.is_none() {
-            return Ok(has_data);
-        }
-        token = page.next_token;
-    }
+/// The bucket on which `tierkv backup` runs.
+pub struct BackupSource<'a> {
+    pub connector: &'a dyn BackupConnector,
+    /// `None` for Amazon S3.
+    pub endpoint: Option<String>,
+    pub region: Option<String>,
+    /// The operator states that `endpoint` replaces the recorded one, even if that does not answer.
+    pub accepts_new_endpoint: bool,
 }
 
 /// Returns the record that the backup of `record` has. `source` is the location of `record`.
@@ -31,12 +29,12 @@ pub(super) fn create_copy_record(record: &ClusterRecord, source: BackupLocation)
 }
 
 impl Admin {
-    /// Makes `store` the backup of this cluster, unless it already is, and returns it. The IDs of
-    /// `source` and `target`, the two locations, are ignored.
+    /// Makes `store` the backup of this cluster, unless it already is, and returns it. The ID of
+    /// `target`, its location, is ignored.
     pub async fn register_backup(
         &self,
         store: Store,
-        source: BackupLocation,
+        source: BackupSource<'_>,
         target: BackupLocation,
     ) -> Result<Admin> {
         let record = retry_step(|| async { Ok(read_cluster_record(&self.store).await?) }).await?;
@@ -51,13 +49,13 @@ impl Admin {
         );
         if let Some(backup) = record.backup.as_ref().filter(|backup| backup.url != target.url) {
             bail!(
-                "the cluster's backup is {0}; destroy it, and run `tierkv backup --forget {0}`",
+                "the cluster's backup is {0}; end it first, with `tierkv backup --forget {0}`",
                 backup.url
             );
         }
         ensure!(
             record.former_stores.iter().all(|former| former.url != target.url),
-            "{0} held this cluster before its promotion; destroy it, and run `tierkv backup --forget {0}`",
+            "{0} held an earlier copy of this cluster; destroy it, and run `tierkv backup --forget {0}`",
             target.url
         );
         let open = || self.open_backup(&store, &record, &source, &target.url);
@@ -84,7 +82,7 @@ impl Admin {
         &self,
         store: &Store,
         record: &ClusterRecord,
-        source: &BackupLocation,
+        source: &BackupSource<'_>,
         url: &str,
     ) -> Result<ClusterRecord> {
         let expected_id = record.backup.as_ref().map(|backup| backup.id);
@@ -97,17 +95,23 @@ impl Admin {
                     ))
                 );
                 let creation_ms = self.store.read_validated_time_ms().await?;
-                let source =
-                    BackupLocation { id: self.env.next_u64() | 1, creation_ms, ..source.clone() };
+                let source = BackupLocation {
+                    id: self.env.next_u64() | 1,
+                    url: source.connector.get_own_url(),
+                    endpoint: source.endpoint.clone(),
+                    region: source.region.clone(),
+                    creation_ms,
+                };
                 store_record_copies(store, &create_copy_record(record, source)).await?;
                 recover_record(store).await?
             }
             result => result?,
         };
-        let id =
-            copy.source.as_ref().filter(|_| copy.is_same_cluster(record)).map(|source| source.id);
-        let id =
-            id.ok_or(BackupEnded(format!("{url} holds a cluster, or another cluster's backup")))?;
+        let recorded = copy.source.as_ref().filter(|_| copy.is_same_cluster(record));
+        let recorded = recorded
+            .ok_or(BackupEnded(format!("{url} holds a cluster, or another cluster's backup")))?;
+        let id = recorded.id;
+        self.check_source(store, source, recorded, url).await?;
         if expected_id != Some(id) {
             // Its copies would lack the deletes since it was forgotten.
             ensure!(
@@ -120,44 +124,43 @@ impl Admin {
         Ok(copy)
     }
 
-    /// Returns the backup or former store with `url`.
-    pub fn find_copy(&self, url: &str) -> Option<&BackupLocation> {
-        let ClusterRecord { backup, former_stores, .. } = &self.cluster_record;
-        backup.iter().chain(former_stores).find(|location| location.url == url)
-    }
-
-    /// Stops waiting for the copy `location`, whose bucket is `store`. It fails if that still holds
-    /// data, and returns the error if the bucket does not answer.
-    pub async fn forget_copy(
+    /// Fails unless this bucket is `recorded`, the source in the record of the backup at `url` (Z9).
+    /// Then completes that location, whose URL never changes.
+    async fn check_source(
         &self,
-        location: &BackupLocation,
         store: &Store,
-    ) -> Result<Option<StoreError>> {
-        let result = has_namespaces(store).await;
-        ensure!(
-            result != Ok(true),
-            "{} still holds data, which later deletes would not reach; delete all its objects first",
-            location.url
-        );
-        // The backup may have been promoted, and have later deletes.
-        if self.cluster_record.is_retired {
-            result
-                .clone()
-                .context("a cutover has begun, so the backup must be shown to be empty")?;
+        source: &BackupSource<'_>,
+        recorded: &BackupLocation,
+        url: &str,
+    ) -> Result<()> {
+        let source_url = &recorded.url;
+        let server = recorded.endpoint.iter().map(|endpoint| format!(" at {endpoint}"));
+        let server = String::from_iter(server);
+        match is_source_store(&self.env, &self.store, source.connector, recorded).await {
+            Ok(true) => {}
+            Ok(false) if self.cluster_record.backup.is_some() => bail!(BackupEnded(format!(
+                "{url} is the backup of {source_url}{server}, and --store is a copy of that; run \
+                 `tierkv backup --forget {url}`, and start a new backup"
+            ))),
+            Ok(false) => bail!(BackupEnded(format!(
+                "{url} holds a backup of {source_url}{server}; choose an empty location"
+            ))),
+            Err(_) if source.accepts_new_endpoint => {}
+            Err(error) => bail!(BackupEnded(format!(
+                "cannot check that --store is the backup's source, {source_url}{server}; if only the \
+                 server's address has changed, add --accept-new-endpoint: {error}"
+            ))),
         }
-        // A node that was killed before it saw the closed fence has left its last upload (Z5).
-        if self.cluster_record.backup.as_ref().is_none_or(|backup| backup.id != location.id) {
-            retry_step(|| delete_journal(&self.store)).await?;
-        } else if result.is_ok() {
-            retry_step(|| delete_journal(store)).await?;
-        }
-        let forget = |record: &mut ClusterRecord| {
-            record.backup.take_if(|backup| backup.id == location.id);
-            record.is_retired &= record.backup.is_some();
-            record.former_stores.retain(|former| former.id != location.id);
+        let complete = |record: &mut ClusterRecord| {
+            if let Some(stored) = record.source.as_mut().filter(|stored| stored.id == recorded.id) {
+                if stored.endpoint.is_none() || source.accepts_new_endpoint {
+                    stored.endpoint.clone_from(&source.endpoint);
+                }
+                if stored.endpoint == source.endpoint {
+                    stored.region.clone_from(&source.region);
+                }
+            }
         };
-        retry_step(|| async { Ok(update_cluster_record(&self.env, &self.store, forget).await?) })
-            .await?;
-        Ok(result.err())
+        Ok(update_cluster_record(&self.env, store, complete).await.map(drop)?)
     }
 }

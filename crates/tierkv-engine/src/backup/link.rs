@@ -1,6 +1,8 @@
 //! A node's requests to the backup's bucket.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,11 +16,12 @@ use tierkv_format::backup::{
 };
 use tierkv_runtime::Env;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
-use tierkv_store::{Backend, Download, Priority, Store, StoreConfig, StoreError};
+use tierkv_store::{Download, Priority, Store, StoreError};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::journal::{Changes, JournalEntry, JournalQueues, JournalWait, QueueId};
+use super::source::{BackupConnector, find_cluster_record, is_source_store};
 use crate::backoff::Backoff;
 use crate::engine::Engine;
 use crate::write::WriteContext;
@@ -27,27 +30,31 @@ use crate::write::WriteContext;
 const MIN_UPLOAD_INTERVAL: Duration = Duration::from_millis(50);
 /// Each MB of an upload adds 250 ms.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(3);
+/// Includes the requests of [`is_source_store`].
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
-
-/// Opens the bucket of a backup.
-#[async_trait::async_trait]
-pub trait BackupConnector: Send + Sync + std::fmt::Debug {
-    async fn connect(&self, location: &BackupLocation) -> Result<Arc<dyn Backend>, String>;
-}
 
 #[derive(Debug, thiserror::Error)]
 enum LinkError {
     #[error(transparent)]
     Store(#[from] StoreError),
-    #[error("the backup did not answer within {UPLOAD_TIMEOUT:?}")]
+    #[error("the backup, or the endpoint of its source, did not answer in time")]
     Timeout,
     #[error(
         "the backup was promoted or destroyed; stop this cluster, or run `tierkv backup --forget`"
     )]
     Closed,
-    #[error("{0}")]
-    Connection(String),
+    #[error("no connector is set")]
+    NoConnector,
+    #[error(
+        "this bucket is a copy of the backup's source, {0}; run `tierkv backup --forget` on it"
+    )]
+    Foreign(String),
+    #[error(
+        "cannot reach the backup's source at its recorded endpoint; see `tierkv backup --accept-new-endpoint`: {0}"
+    )]
+    UnknownSource(StoreError),
 }
 
 /// An encoded [`Journal`], and the last batch of each of its sections.
@@ -65,6 +72,8 @@ pub(crate) struct BackupLink {
     queues: Mutex<JournalQueues>,
     batch_added: Notify,
     is_connected: watch::Sender<bool>,
+    /// The backup belongs to another bucket (Z9).
+    is_foreign: AtomicBool,
     progress: Mutex<Option<BackupProgress>>,
 }
 
@@ -86,6 +95,7 @@ impl BackupLink {
             queues: Mutex::default(),
             batch_added: Notify::new(),
             is_connected: watch::Sender::default(),
+            is_foreign: AtomicBool::default(),
             progress: Mutex::default(),
         }
     }
@@ -158,6 +168,10 @@ impl BackupLink {
         self.queues.lock().is_failing()
     }
 
+    pub fn is_foreign(&self) -> bool {
+        self.is_foreign.load(Relaxed)
+    }
+
     /// See [`JournalQueues::has_former_rows`].
     pub fn has_former_rows(&self, namespace: NamespaceId) -> bool {
         self.queues.lock().has_former_rows(namespace)
@@ -172,20 +186,29 @@ impl BackupLink {
     }
 
     pub(super) async fn run(self: Arc<Self>) {
-        let store = self.retry_until_done(UPLOAD_TIMEOUT, |_| self.connect()).await;
+        let store = self.retry_until_done(CONNECT_TIMEOUT, |_| self.connect()).await;
         self.queues.lock().record_upload(&[]);
         self.is_connected.send_replace(true);
         futures::future::join(self.run_uploads(&store), self.poll_progress(&store)).await;
     }
 
     async fn connect(&self) -> Result<Store, LinkError> {
-        let connector = self.connector.as_ref();
-        let connector = connector.ok_or(LinkError::Connection("no connector is set".into()))?;
-        let backend = connector.connect(&self.location).await.map_err(LinkError::Connection)?;
-        let store = Store::new(self.env.clone(), backend, StoreConfig::default())
-            .with_upload_gate_of(&self.source_store);
-        self.check_fence(&store).await?;
-        Ok(store)
+        let connector = self.connector.as_deref().ok_or(LinkError::NoConnector)?;
+        let open = async {
+            let store = connector.connect_store(&self.env, &self.location).await?;
+            self.check_fence(&store).await?;
+            let record = find_cluster_record(&store).await?.ok_or(LinkError::Closed)?;
+            Ok((store.with_upload_gate_of(&self.source_store), record))
+        };
+        let (store, record) =
+            timeout(UPLOAD_TIMEOUT, open).await.unwrap_or(Err(LinkError::Timeout))?;
+        // The fence has the backup's ID, under which the source's URL never changes.
+        let source = record.source.filter(|source| source.id == self.location.id);
+        let source = source.ok_or(LinkError::Closed)?;
+        let is_source = is_source_store(&self.env, &self.source_store, connector, &source).await;
+        let is_source = is_source.map_err(LinkError::UnknownSource)?;
+        self.is_foreign.store(!is_source, Relaxed);
+        is_source.then_some(store).ok_or(LinkError::Foreign(source.url))
     }
 
     /// Fails the waiting deletes after each failed attempt. `attempt` learns whether it is a retry.

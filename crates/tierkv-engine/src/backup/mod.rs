@@ -3,6 +3,7 @@
 mod journal;
 mod link;
 mod reader;
+mod source;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -10,8 +11,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 pub(crate) use journal::{JournalEntry, JournalWait};
-pub use link::BackupConnector;
 pub(crate) use link::BackupLink;
+pub use source::{BackupConnector, find_cluster_record, is_source_store, read_unless_absent};
 use tierkv_format::{ClusterRecord, Manifest};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_runtime::{Task, TaskClass};

@@ -5,13 +5,15 @@ use std::sync::{Arc, Mutex};
 use anyhow::{Context, Result, ensure};
 use async_trait::async_trait;
 use bytesize::ByteSize;
-use tierkv_admin::{Admin, Backup, BackupEnded, PassSummary};
+use tierkv_admin::{
+    Admin, Backup, BackupEnded, BackupSource, DestructionEvidence, ForgetOutcome, PassSummary,
+};
 use tierkv_bulk::Progress;
 use tierkv_cluster::list_node_addresses;
 use tierkv_engine::BackupConnector;
 use tierkv_format::backup::BackupLocation;
 use tierkv_runtime::Env;
-use tierkv_s3::{S3Backend, check_store};
+use tierkv_s3::{BucketState, S3Backend, check_store};
 use tierkv_store::{Backend, Store, StoreConfig};
 use tokio::time::{Duration, Instant, sleep, sleep_until};
 
@@ -39,9 +41,15 @@ pub struct BackupArgs {
     /// Keep the backup current until stopped
     #[arg(long)]
     follow: bool,
-    /// State that this backup, or the bucket from before a promotion, is destroyed
+    /// State that --endpoint is the new address of the server that the backup has recorded for --store
+    #[arg(long, conflicts_with = "forget")]
+    accept_new_endpoint: bool,
+    /// Stop waiting for this backup, or the bucket from before a promotion, after its destruction
     #[arg(long, value_name = "s3://BUCKET/PREFIX", value_parser = parse_url, conflicts_with_all = ["to", "follow"])]
     forget: Option<String>,
+    /// With --forget: state that its objects and their versions are destroyed, if the bucket cannot show that
+    #[arg(long, requires = "forget")]
+    destroyed: bool,
 }
 
 #[derive(clap::Args)]
@@ -75,6 +83,10 @@ impl StoreOptions {
 /// A node's options supply what the backup's location omits.
 #[async_trait]
 impl BackupConnector for StoreOptions {
+    fn get_own_url(&self) -> String {
+        parse_url(&self.store).unwrap_or_default()
+    }
+
     async fn connect(&self, location: &BackupLocation) -> Result<Arc<dyn Backend>, String> {
         Ok(self
             .locate_copy(location)
@@ -107,51 +119,73 @@ fn describe_pass(summary: &PassSummary) -> String {
     )
 }
 
-pub async fn run_backup(args: BackupArgs) -> Result<()> {
-    let BackupArgs { location, to, to_endpoint, to_region, follow, forget } = args;
-    let (admin, is_forgetting) = (open_admin(&location).await?, forget.is_some());
-    let url = to.or(forget).context("expected --to or --forget")?;
-    let stored = admin.find_copy(&url).cloned();
-    let mut target = stored.clone().unwrap_or(BackupLocation { url, ..BackupLocation::default() });
-    (target.endpoint, target.region) =
-        (to_endpoint.or(target.endpoint), to_region.or(target.region));
-    if is_forgetting && stored.is_none() {
-        let record = &admin.cluster_record;
+/// Is `tierkv backup --forget`.
+async fn forget_copy(admin: &Admin, args: &BackupArgs, target: &BackupLocation) -> Result<()> {
+    let (record, url) = (&admin.cluster_record, &target.url);
+    if admin.find_copy(url).is_none() {
         let urls = Vec::from_iter(
             record.backup.iter().chain(&record.former_stores).map(|copy| &*copy.url),
         );
         ensure!(
             urls.is_empty(),
-            "the cluster has no copy at {}, only at {}",
-            target.url,
+            "the cluster has no copy at {url}, only at {}",
             urls.join(" and ")
         );
         return print_line("The cluster has no copy to forget.");
     }
-    let backend = location.locate_copy(&target).connect_backend().await?;
-    let store = create_store(&admin.env, backend.clone());
-    if is_forgetting {
-        if let Some(error) = admin.forget_copy(&target, &store).await? {
-            eprintln!(
-                "warning: cannot check that {} is destroyed; if it returns, destroy it: {error}",
-                target.url
-            );
+    let backend = args.location.locate_copy(target).connect_backend().await?;
+    let evidence = match backend.read_bucket_state().await {
+        _ if args.destroyed => DestructionEvidence::Destroyed,
+        Ok(BucketState::Missing) => DestructionEvidence::Destroyed,
+        Ok(BucketState::Unversioned) => DestructionEvidence::Unversioned,
+        Ok(BucketState::Versioned) => {
+            DestructionEvidence::Unknown("its bucket keeps the versions of deleted objects".into())
         }
-        return print_line(format!("Forgot {}.", target.url));
+        Err(error) => DestructionEvidence::Unknown(format!("cannot check versioning: {error}")),
+    };
+    let store = create_store(&admin.env, backend);
+    print_line(match admin.forget_copy(&args.location, target, &store, evidence).await? {
+        ForgetOutcome::Destroyed => format!("Forgot {url}."),
+        ForgetOutcome::LeftToSource { source_url } => format!(
+            "Forgot {url}, which remains the backup of {source_url}. If the cluster has moved from \
+             there, destroy both, because later deletes reach neither, and start a new backup."
+        ),
+        ForgetOutcome::Detached { cause } => format!(
+            "Deletes no longer reach {url}, so never promote it for this cluster. Cannot check that it is destroyed: \
+             {cause}. Erasure receipts stay pending until you destroy it and repeat this command, \
+             if necessary with --destroyed."
+        ),
+    })
+}
+
+pub async fn run_backup(args: BackupArgs) -> Result<()> {
+    let (env, source_backend) =
+        (Env::for_current_runtime(), args.location.connect_backend().await?);
+    let admin = Admin::open(env.clone(), create_store(&env, source_backend.clone())).await?;
+    let url = args.to.clone().or(args.forget.clone()).context("expected --to or --forget")?;
+    let stored = admin.find_copy(&url).cloned();
+    let mut target = stored.unwrap_or(BackupLocation { url, ..BackupLocation::default() });
+    target.endpoint = args.to_endpoint.clone().or(target.endpoint);
+    target.region = args.to_region.clone().or(target.region);
+    if args.forget.is_some() {
+        return forget_copy(&admin, &args, &target).await;
     }
-    for warning in check_store(&admin.env, &backend).await.context("the backup's bucket")?.warnings
-    {
+    let backend = args.location.locate_copy(&target).connect_backend().await?;
+    for warning in check_store(&env, &backend).await.context("the backup's bucket")?.warnings {
         eprintln!("warning: {warning}");
     }
-    let StoreOptions { store: source_url, endpoint, region, .. } = location;
-    let url = parse_url(&source_url).map_err(anyhow::Error::msg)?;
-    let source = BackupLocation { url, endpoint, region, ..BackupLocation::default() };
-    let copy = admin.register_backup(store, source, target.clone()).await?;
+    let source = BackupSource {
+        connector: &args.location,
+        endpoint: source_backend.get_endpoint(),
+        region: Some(source_backend.get_region().into()),
+        accepts_new_endpoint: args.accept_new_endpoint,
+    };
+    let copy = admin.register_backup(create_store(&env, backend), source, target.clone()).await?;
     let is_source_stopped =
         list_node_addresses(&admin.store).await.is_ok_and(|nodes| nodes.is_empty());
     let progress = Progress::new("Copying", admin.cluster_record.namespace_count.into());
     let backup = Backup::new(admin, copy, is_source_stopped);
-    if follow {
+    if args.follow {
         let mut signals = StopSignals::install()?;
         tokio::select! {
             result = follow_source(&backup, progress) => result?,

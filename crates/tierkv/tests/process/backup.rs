@@ -1,5 +1,7 @@
 //! `backup` and `promote`, on real processes and two store servers.
 
+mod sources;
+
 use std::collections::BTreeMap;
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -27,6 +29,13 @@ pub fn create_backup_command(cluster: &Cluster, target: &ObjectStore) -> Command
 
 pub fn promote(store: &ObjectStore) -> String {
     run_to_success(&mut store.create_command(&["promote", "--accept-lost-writes"]))
+}
+
+fn start_promoted_cluster(store: ObjectStore) -> (Cluster, Client) {
+    promote(&store);
+    let cluster = Cluster::start_on_store(store, 1, SMALL_SIZE_FLAGS.into());
+    let client = cluster.create_client();
+    (cluster, client)
 }
 
 fn destroy_bucket(store: &ObjectStore) {

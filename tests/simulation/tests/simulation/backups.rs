@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use futures::future::join;
 use send_wrapper::SendWrapper;
-use tierkv_admin::RestoreOptions;
+use tierkv_admin::{DestructionEvidence, RestoreOptions};
 use tierkv_format::backup::{JOURNAL_PREFIX, PROGRESS_KEY};
 use tierkv_format::id::SCRIPT_PREFIX;
 use tierkv_simulation::backups::{
-    PromotedNode, open_backup, promote_backup, run_drill, run_one_pass, start_backup,
+    Connector, PromotedNode, open_backup, promote_backup, run_drill, run_one_pass, start_backup,
 };
 use tierkv_simulation::client::Client;
 use tierkv_simulation::erasure::{MarkerClient, Removal};
@@ -199,9 +199,14 @@ fn receipt_of_a_key_with_journaled_deletes_completes_after_a_promotion() {
         let former = MemoryBackend::new(0);
         let destroyed = former.create_store(&world.env);
         former.write_object("w1/log/1", "an interrupted deletion left this");
-        admin.forget_copy(&admin.cluster_record.former_stores[0], &destroyed).await.unwrap_err();
+        let (connector, location) =
+            (Connector(former.clone()), &admin.cluster_record.former_stores[0]);
+        let forget = || {
+            admin.forget_copy(&connector, location, &destroyed, DestructionEvidence::Unversioned)
+        };
+        forget().await.unwrap_err();
         former.remove_object("w1/log/1");
-        admin.forget_copy(&admin.cluster_record.former_stores[0], &destroyed).await.unwrap();
+        forget().await.unwrap();
         sleep(40 * SECOND).await;
         assert_eq!(
             node.run_command(&format!("ERASURE key {receipt}")).await,

@@ -198,11 +198,23 @@ fn list_backup_notes(report: &Report) -> impl Iterator<Item = String> {
         };
         format!("The backup lags by {}.{remedy}", format_age(lag_ms + 999))
     });
-    let failure_note = is_reported("is_backup_failing").then_some(
-        "The backup takes no deletes, so they get INDETERMINATE; the nodes' logs have the cause.",
-    );
+    let (lag_note, failure_note) = match is_reported("is_backup_foreign") {
+        true => (
+            None,
+            Some(
+                "The backup belongs to the bucket from which this one was copied, so deletes get INDETERMINATE. \
+                 Run `tierkv backup --forget` on this bucket. If the cluster has moved, then start a new backup.",
+            ),
+        ),
+        false => (
+            lag_note,
+            is_reported("is_backup_failing").then_some(
+                "The backup takes no deletes, so they get INDETERMINATE; the nodes' logs have the cause.",
+            ),
+        ),
+    };
     let former_note = list_values("former_store_count").any(|count| exceeds_limit(count, 0.0)).then_some(
-        "Erasure waits for the bucket from before a promotion. Destroy it, and run `tierkv backup --forget`.",
+        "Erasure waits for a former backup, or the bucket from before a promotion. Destroy it, and run `tierkv backup --forget`.",
     );
     lag_note.into_iter().chain(failure_note.into_iter().chain(former_note).map(String::from))
 }

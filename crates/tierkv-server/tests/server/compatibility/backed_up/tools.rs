@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tierkv_admin::{Admin, Backup, Owners};
+use tierkv_admin::{Admin, Backup, BackupSource, Owners};
 use tierkv_engine::BackupConnector;
 use tierkv_format::backup::BackupLocation;
 use tierkv_format::{NamespaceId, Position};
@@ -24,6 +24,10 @@ impl std::fmt::Debug for Connector {
 
 #[async_trait::async_trait]
 impl BackupConnector for Connector {
+    fn get_own_url(&self) -> String {
+        "s3://source".into()
+    }
+
     async fn connect(&self, _: &BackupLocation) -> Result<Arc<dyn Backend>, String> {
         Ok(Arc::new(self.0.clone()))
     }
@@ -81,8 +85,10 @@ impl BucketPair {
     }
 
     pub async fn run_pass(&self) -> Result<()> {
-        let [source, target] = ["s3://source", "s3://backup"]
-            .map(|url| BackupLocation { url: url.into(), ..BackupLocation::default() });
+        let connector = &Connector(self.backup.backend.clone());
+        let source =
+            BackupSource { connector, endpoint: None, region: None, accepts_new_endpoint: false };
+        let target = BackupLocation { url: "s3://backup".into(), ..BackupLocation::default() };
         let admin = self.open_admin(&self.source).await;
         let store = self.backup.backend.create_store(&self.env);
         let copy = admin.register_backup(store, source, target).await?;

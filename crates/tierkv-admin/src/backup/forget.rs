@@ -1,0 +1,173 @@
+//! Removes a backup, or a former store, from the cluster record (Z10).
+
+use anyhow::{Result, bail, ensure};
+use tierkv_engine::{BackupConnector, find_cluster_record, is_source_store, update_cluster_record};
+use tierkv_format::ClusterRecord;
+use tierkv_format::backup::BackupLocation;
+use tierkv_store::{Store, StoreError};
+
+use super::objects::{delete_journal, has_namespaces, retry_step};
+use crate::Admin;
+
+/// What the configuration of a bucket, or an operator, says about the destruction of a copy in it.
+#[derive(Clone, Debug)]
+pub enum DestructionEvidence {
+    /// The bucket does not exist, or an operator states that the copy is destroyed.
+    Destroyed,
+    /// The bucket keeps no versions, so empty listings prove it.
+    Unversioned,
+    /// Empty listings prove nothing, for this cause.
+    Unknown(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ForgetOutcome {
+    Destroyed,
+    /// This bucket is a copy of the one at `source_url`, which still uses the backup.
+    LeftToSource {
+        source_url: String,
+    },
+    /// Deletes no longer wait for the backup, but erasure does: `cause` hides whether it is destroyed.
+    Detached {
+        cause: String,
+    },
+}
+
+/// The relation of a cluster to the content of another bucket.
+enum CopyState {
+    /// It has no namespace. `is_own_backup` is false for a former store, and after a move.
+    Empty {
+        is_own_backup: bool,
+    },
+    /// It has namespaces, and no other cluster uses them.
+    Present,
+    /// It was the backup, and is now a cluster.
+    Promoted,
+    UsedBySource {
+        source_url: String,
+    },
+    /// It has namespaces, and its source does not answer.
+    UnknownSource(StoreError),
+}
+
+impl Admin {
+    /// Returns the backup or former store with `url`.
+    pub fn find_copy(&self, url: &str) -> Option<&BackupLocation> {
+        let ClusterRecord { backup, former_stores, .. } = &self.cluster_record;
+        backup.iter().chain(former_stores).find(|location| location.url == url)
+    }
+
+    fn has_backup(&self, id: u64) -> bool {
+        self.cluster_record.backup.as_ref().is_some_and(|backup| backup.id == id)
+    }
+
+    /// Returns the state of the backup that has `source` in its record, unless this bucket is that source
+    /// or the cluster has left it.
+    async fn find_foreign_state(
+        &self,
+        connector: &dyn BackupConnector,
+        source: &BackupLocation,
+    ) -> Result<Option<CopyState>, StoreError> {
+        if is_source_store(&self.env, &self.store, connector, source).await? {
+            return Ok(None);
+        }
+        let record =
+            find_cluster_record(&connector.connect_store(&self.env, source).await?).await?;
+        let backup = record.and_then(|record| record.backup).filter(|each| each.id == source.id);
+        Ok(backup.map(|_| CopyState::UsedBySource { source_url: source.url.clone() }))
+    }
+
+    async fn read_copy_state(
+        &self,
+        connector: &dyn BackupConnector,
+        location: &BackupLocation,
+        store: &Store,
+    ) -> Result<CopyState, StoreError> {
+        let has_data = has_namespaces(store).await?;
+        let record = find_cluster_record(store).await?;
+        let source = record.as_ref().and_then(|record| record.source.as_ref());
+        let mut is_own_backup = self.has_backup(location.id);
+        if let Some(source) = source {
+            is_own_backup &= source.id == location.id;
+            match self.find_foreign_state(connector, source).await {
+                Ok(None) => {}
+                Ok(Some(state)) if source.id == location.id => return Ok(state),
+                Err(error) if has_data => return Ok(CopyState::UnknownSource(error)),
+                _ => is_own_backup = false,
+            }
+        }
+        Ok(match has_data {
+            false => CopyState::Empty { is_own_backup },
+            true if is_own_backup && record.is_some() && source.is_none() => CopyState::Promoted,
+            true => CopyState::Present,
+        })
+    }
+
+    /// Stops waiting for the copy `location`, whose bucket is `store`. It fails if that still holds data
+    /// of this cluster, and if it cannot change the record.
+    pub async fn forget_copy(
+        &self,
+        connector: &dyn BackupConnector,
+        location: &BackupLocation,
+        store: &Store,
+        evidence: DestructionEvidence,
+    ) -> Result<ForgetOutcome> {
+        let url = &location.url;
+        ensure!(
+            self.cluster_record.source.is_none(),
+            "--store is a backup; run this command on its cluster, or after `tierkv promote`"
+        );
+        let state = self.read_copy_state(connector, location, store).await;
+        let is_own_backup = matches!(state, Ok(CopyState::Empty { is_own_backup: true }));
+        let outcome = match (state, evidence) {
+            (Ok(CopyState::Present), _) => bail!(
+                "{url} still holds data, which later deletes would not reach; delete all its objects first"
+            ),
+            (Ok(CopyState::Promoted), _) => {
+                bail!(
+                    "{url} still holds data, and was promoted; use that cluster instead of this one"
+                )
+            }
+            (Ok(CopyState::UsedBySource { source_url }), _) => {
+                ForgetOutcome::LeftToSource { source_url }
+            }
+            (Ok(CopyState::UnknownSource(error)), _) => {
+                ForgetOutcome::Detached { cause: format!("it holds data, and its source: {error}") }
+            }
+            (_, DestructionEvidence::Destroyed)
+            | (Ok(CopyState::Empty { .. }), DestructionEvidence::Unversioned) => {
+                ForgetOutcome::Destroyed
+            }
+            (Err(error), _) => ForgetOutcome::Detached { cause: error.to_string() },
+            (_, DestructionEvidence::Unknown(cause)) => ForgetOutcome::Detached { cause },
+        };
+        if let ForgetOutcome::Detached { cause } = &outcome {
+            ensure!(
+                self.has_backup(location.id),
+                "cannot check that {url} is destroyed: {cause}; if it is, with all its versions, add --destroyed"
+            );
+        }
+        // The backup may have been promoted, and have later deletes.
+        ensure!(
+            !self.cluster_record.is_retired || outcome == ForgetOutcome::Destroyed,
+            "a cutover has begun, so the backup must be shown to be destroyed"
+        );
+        // A node that was killed before it saw the closed fence has left its last upload (Z5).
+        if !self.has_backup(location.id) {
+            retry_step(|| delete_journal(&self.store)).await?;
+        } else if is_own_backup {
+            retry_step(|| delete_journal(store)).await?;
+        }
+        let forget = |record: &mut ClusterRecord| {
+            let backup = record.backup.take_if(|backup| backup.id == location.id);
+            record.is_retired &= record.backup.is_some();
+            match outcome {
+                ForgetOutcome::Detached { .. } => record.former_stores.extend(backup),
+                _ => record.former_stores.retain(|former| former.id != location.id),
+            }
+        };
+        retry_step(|| async { Ok(update_cluster_record(&self.env, &self.store, forget).await?) })
+            .await?;
+        Ok(outcome)
+    }
+}

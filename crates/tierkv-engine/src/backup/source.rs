@@ -1,0 +1,93 @@
+//! Distinguishes the source of a backup from a copy of that bucket, which has the same IDs (Z9).
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tierkv_format::ClusterRecord;
+use tierkv_format::backup::BackupLocation;
+use tierkv_format::id::{CLUSTER_RECORD_COPY_KEY, CLUSTER_RECORD_KEY};
+use tierkv_runtime::Env;
+use tierkv_store::{
+    Backend, Download, ListedName, Object, Priority, Store, StoreConfig, StoreError,
+};
+
+/// Opens the other buckets that a process's cluster record or its backup names.
+#[async_trait::async_trait]
+pub trait BackupConnector: Send + Sync + std::fmt::Debug {
+    /// Returns the process's own `s3://BUCKET/PREFIX`, without a trailing slash.
+    fn get_own_url(&self) -> String;
+
+    async fn connect(&self, location: &BackupLocation) -> Result<Arc<dyn Backend>, String>;
+
+    /// Is [`Self::connect`], with the default settings of a store.
+    async fn connect_store(
+        &self,
+        env: &Env,
+        location: &BackupLocation,
+    ) -> Result<Store, StoreError> {
+        let deny = |cause| StoreError::Denied { key: location.url.clone(), cause };
+        let backend = self.connect(location).await.map_err(deny)?;
+        Ok(Store::new(env.clone(), backend, StoreConfig::default()))
+    }
+}
+
+/// Reads a small object. It is [`Download::NotFound`] only if listings omit it too.
+pub async fn read_unless_absent(
+    store: &Store,
+    key: &str,
+    verify: impl FnMut(&Object) -> bool,
+) -> Result<Download, StoreError> {
+    let download = store.get_verified_object(key, Priority::Commit, verify).await?;
+    let parse_suffix = |suffix: &str| {
+        if suffix.is_empty() { ListedName::Selected(()) } else { ListedName::Ignored }
+    };
+    if download == Download::NotFound
+        && !store.list_confirmed(key, Priority::Commit, parse_suffix).await?.is_empty()
+    {
+        let cause = "GET returned 404, but a listing has the object".into();
+        return Err(StoreError::Unavailable { key: key.into(), cause });
+    }
+    Ok(download)
+}
+
+/// Returns the record of a cluster, a retired cluster or a backup, or `None` if `store` has no intact one.
+pub async fn find_cluster_record(store: &Store) -> Result<Option<ClusterRecord>, StoreError> {
+    let parse = |object: &Object| ClusterRecord::from_bytes(&object.bytes).ok();
+    for key in [CLUSTER_RECORD_KEY, CLUSTER_RECORD_COPY_KEY] {
+        let download = read_unless_absent(store, key, |object| parse(object).is_some()).await?;
+        if let Download::Intact(object) = download {
+            return Ok(parse(&object));
+        }
+    }
+    Ok(None)
+}
+
+/// Returns whether `own_store`, the store of `connector`, is the bucket at `source`. Two endpoints
+/// can name one server, so only an object that appears at both shows that.
+pub async fn is_source_store(
+    env: &Env,
+    own_store: &Store,
+    connector: &dyn BackupConnector,
+    source: &BackupLocation,
+) -> Result<bool, StoreError> {
+    if connector.get_own_url() != source.url || source.endpoint.is_none() {
+        return Ok(connector.get_own_url() == source.url);
+    }
+    let source_store = connector.connect_store(env, source).await?;
+    if source_store.get_location() == own_store.get_location() {
+        return Ok(true);
+    }
+    // An endpoint that does not answer must not leave one probe object for each attempt.
+    if find_cluster_record(&source_store).await?.is_none() {
+        return Ok(false);
+    }
+    let key = format!("probe/source-{:016x}", env.next_u64());
+    let probe = async {
+        own_store.create(&key, Bytes::from_static(b"probe"), Priority::Commit).await?;
+        Ok(read_unless_absent(&source_store, &key, |_| true).await? != Download::NotFound)
+    };
+    let result = probe.await;
+    // The object has no data, so a failed deletion is harmless.
+    let _ = own_store.delete(&[key]).await;
+    result
+}
