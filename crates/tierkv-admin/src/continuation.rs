@@ -46,6 +46,10 @@ impl Admin {
         let Some(head) = pair.get_newest().filter(|_| pair.list_lost().is_empty()) else {
             return Ok(continuation);
         };
+        // No owner has followed a backup's copy. A later log belongs to an unfinished pass.
+        if head.copy.is_some() {
+            return Ok(Continuation { void_index: pair.find_void(), ..continuation });
+        }
         // A long plan can be thousands of logs behind a running owner.
         if self.read_manifest_pair(namespace).await? != *pair {
             return Ok(continuation);

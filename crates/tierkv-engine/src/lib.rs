@@ -67,7 +67,7 @@ pub use direct_read::{DirectRead, RowLoad};
 pub use engine::{Engine, RollbackGuard};
 pub use error::{EngineError, ReadError, TreeError, WriteError};
 pub use expiry::{ReadSequence, TransactionTime};
-pub use following_logs::{FollowingLogs, parse_following_log_name};
+pub use following_logs::{FollowingLogs, parse_following_log_name, read_head_with_following_logs};
 pub use foreign_cache::ForeignCache;
 pub use ingest::{
     BuildSummary, CommitProgress, CommitRequest, IngestBuilder, IngestError, IngestState,

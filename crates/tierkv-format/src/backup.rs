@@ -114,6 +114,12 @@ pub struct JournalSection {
     /// After a drop, all that the manifest lists.
     #[prost(message, repeated, tag = "6")]
     pub dropped_prefixes: Vec<DroppedPrefix>,
+    /// Release 0.3.0 omits this and `previous_batch`.
+    #[prost(uint64, optional, tag = "20")]
+    pub last_batch: Option<u64>,
+    /// The `last_batch` of the previous stored section of this namespace and epoch (Z11).
+    #[prost(uint64, optional, tag = "21")]
+    pub previous_batch: Option<u64>,
 }
 
 #[derive(Clone, PartialEq, Eq, prost::Message)]

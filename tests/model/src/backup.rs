@@ -12,7 +12,7 @@ pub enum Defect {
     AnnounceBeforeQueuedDelete,
     CopyBeforeAnnouncement,
     ReadSourceBeforeCopy,
-    ListJournalAfterCopy,
+    DeleteUncopiedJournal,
     ReplyBeforeUpload,
     RepeatIgnoresCopy,
     CheckFenceBeforeUpload,
@@ -26,7 +26,7 @@ pub const DEFECTS: &[Defect] = {
         AnnounceBeforeQueuedDelete,
         CopyBeforeAnnouncement,
         ReadSourceBeforeCopy,
-        ListJournalAfterCopy,
+        DeleteUncopiedJournal,
         ReplyBeforeUpload,
         RepeatIgnoresCopy,
         CheckFenceBeforeUpload,
@@ -154,9 +154,7 @@ impl Backup {
     fn add_pass_steps(&self, steps: &mut Steps<'_, State>, index: usize) {
         let (state, pass) = (steps.state, steps.state.passes[index]);
         steps.add(index, "restarts", |state| state.passes[index] = Pass::default());
-        if pass.listed.is_none()
-            && (pass.is_published || !self.has_defect(Defect::ListJournalAfterCopy))
-        {
+        if pass.listed.is_none() {
             return steps.add(index, "lists the journal", |state| {
                 state.passes[index].listed = Some(state.journal)
             });
@@ -175,9 +173,21 @@ impl Backup {
                 state.passes[index].source_batch = Some(state.last_batch)
             });
         }
+        // Only a new owner adopts the log that follows a torn head.
+        if pass.source_batch.is_none()
+            && pass.parent.flatten().is_some_and(|batch| batch < state.last_batch)
+        {
+            steps.add(index, "reads the source behind a torn head", |state| {
+                state.passes[index].source_batch = Some(state.last_batch - 1)
+            });
+        }
         if pass.is_published {
+            let copied: Batches = match pass.source_batch {
+                Some(batch) if !self.has_defect(Defect::DeleteUncopiedJournal) => (2 << batch) - 1,
+                _ => Batches::MAX,
+            };
             steps.add(index, "deletes the listed journal", |state| {
-                state.journal &= !pass.listed.unwrap_or(0)
+                state.journal &= !(pass.listed.unwrap_or(0) & copied)
             });
         } else if pass.source_batch.is_some()
             && pass.parent == Some(state.copy)

@@ -1,9 +1,11 @@
-//! A copy of a cluster in a second bucket. See `docs/design/protocol.md`, rules Z1 to Z10.
+//! A copy of a cluster in a second bucket. See `docs/design/protocol.md`, rules Z1 to Z11.
 //!
-//! A *pass* copies every namespace, and then deletes the journal objects that it listed at its start.
+//! A *pass* copies every namespace, and then deletes the journal objects that it listed at its start,
+//! and whose changes the copies have.
 
 mod cutover;
 mod forget;
+mod journal;
 mod namespace;
 mod objects;
 mod promotion;
@@ -13,14 +15,15 @@ mod scripts;
 mod upload_lease;
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 pub use forget::{DestructionEvidence, ForgetOutcome};
 use futures::{StreamExt, stream};
+use journal::JournalComparison;
 use namespace::{NamespaceState, NotAnnounced};
 use objects::{delete_objects, list_journal, read_object, replace_object, retry_step};
 pub use promotion::PromotionSummary;
@@ -30,7 +33,7 @@ use tierkv_engine::{ClusterSettings, LogReader, update_cluster_record};
 use tierkv_format::backup::{
     BackupFence, BackupProgress, FENCE_KEY, NamespaceProgress, PROGRESS_KEY,
 };
-use tierkv_format::{ClusterRecord, NamespaceId};
+use tierkv_format::{ClusterRecord, Manifest, NamespaceId};
 use tierkv_runtime::TaskClass;
 use tierkv_runtime::instrument::is_bug_planted;
 use tierkv_store::Priority;
@@ -62,13 +65,36 @@ impl BackupEnded {
     }
 }
 
-#[derive(Clone, Copy, Debug)]
+/// What is known of the nodes of a backup's source.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum SourceState {
+    MayRun,
+    /// No node ran at some time after the registration, so every later owner journals from its start (Z1).
+    WasStopped,
+    /// A cutover has found all nodes stopped, and its last pass follows.
+    Retiring,
+    /// No node can run again, so no owner will reuse the batch numbers of the following logs (Z8).
+    Retired,
+}
+
+#[derive(Clone, Debug)]
 pub struct PassSummary {
     /// The backup has every write that was acknowledged before this time.
     pub start_ms: u64,
     pub copied_bytes: u64,
     /// The time between the starts of two passes of a continuous backup.
     pub interval: Duration,
+    /// Describes each script or journal object that the pass could not read, and left as it was.
+    pub problems: Vec<String>,
+}
+
+struct PassStart {
+    start_ms: u64,
+    journal_keys: BTreeSet<String>,
+    /// The source's.
+    record: ClusterRecord,
+    /// See [`PassSummary::problems`].
+    problems: Vec<String>,
 }
 
 /// Several processes may run passes at once, and each may stop at any request.
@@ -76,8 +102,9 @@ pub struct Backup {
     id: u64,
     source: Admin,
     copy: Admin,
-    /// No node ran after the registration, so every later owner journals from its start (Z1).
-    is_source_stopped: bool,
+    source_state: parking_lot::Mutex<SourceState>,
+    /// A revision of the source's cluster record that has this backup's location.
+    registered_revision: OnceLock<u64>,
     source_context: Arc<TreeContext>,
     namespaces: Vec<Mutex<NamespaceState>>,
     proven_scripts: Mutex<BTreeSet<String>>,
@@ -86,7 +113,8 @@ pub struct Backup {
 }
 
 impl Backup {
-    /// `copy` is the result of [`Admin::register_backup`].
+    /// `copy` is the result of [`Admin::register_backup`]. `is_source_stopped` means that no node ran
+    /// at some time after that call.
     pub fn new(source: Admin, copy: Admin, is_source_stopped: bool) -> Arc<Self> {
         Arc::new(Self {
             id: copy.cluster_record.source.as_ref().map_or(0, |source| source.id),
@@ -96,7 +124,11 @@ impl Backup {
                 .collect(),
             source,
             copy,
-            is_source_stopped,
+            source_state: parking_lot::Mutex::new(match is_source_stopped {
+                true => SourceState::WasStopped,
+                false => SourceState::MayRun,
+            }),
+            registered_revision: OnceLock::new(),
             proven_scripts: Mutex::default(),
             copy_permits: Semaphore::new(MAX_COPIED_BYTES as usize),
             copied_bytes: AtomicU64::default(),
@@ -110,21 +142,23 @@ impl Backup {
         report_progress: impl Fn(usize),
     ) -> Result<PassSummary> {
         let former_bytes = self.copied_bytes.load(Relaxed);
-        let (start_ms, journal_keys, record) = retry_step(|| self.start_pass()).await?;
+        let PassStart { start_ms, journal_keys, record, mut problems } =
+            retry_step(|| self.start_pass()).await?;
         let settings = ClusterSettings::default().apply_stored(&record.settings);
         let lease_duration = settings.get_max_upload_delay() / 2;
         let namespaces = self.copy_namespaces(lease_duration, report_progress).await?;
         let progress = BackupProgress { backup_id: self.id, start_ms, is_continuous, namespaces };
-        retry_step(|| self.finish_pass(&progress, &journal_keys)).await?;
+        problems.extend(self.finish_pass(progress, &journal_keys).await?);
         Ok(PassSummary {
             start_ms,
             copied_bytes: self.copied_bytes.load(Relaxed) - former_bytes,
             interval: MAX_PASS_INTERVAL.min(settings.erasure_deadline / 32),
+            problems,
         })
     }
 
-    /// Copies the settings and scripts. Returns the time, the journal's objects, and the source's record.
-    async fn start_pass(&self) -> Result<(u64, BTreeSet<String>, ClusterRecord)> {
+    /// Copies the settings and scripts.
+    async fn start_pass(&self) -> Result<PassStart> {
         let Admin { env, store, .. } = &self.copy;
         let start_ms = store.read_validated_time_ms().await?;
         let journal_keys = list_journal(store).await?;
@@ -145,8 +179,9 @@ impl Backup {
             }
         };
         update_cluster_record(env, store, copy_settings).await?;
-        self.copy_scripts(&script_keys).await?;
-        Ok((start_ms, journal_keys, record))
+        self.registered_revision.get_or_init(|| record.revision);
+        let problems = self.copy_scripts(&script_keys).await?;
+        Ok(PassStart { start_ms, journal_keys, record, problems })
     }
 
     async fn check_fence(&self) -> Result<()> {
@@ -230,17 +265,36 @@ impl Backup {
         }
     }
 
-    /// The copies have every batch of `journal_keys`, which were listed before they were read (Z3).
+    /// Returns the manifest that the last attempt copied of each namespace.
+    async fn list_copies(&self) -> Vec<Manifest> {
+        let mut copies = Vec::new();
+        for state in &self.namespaces {
+            copies.push(state.lock().await.copied.clone());
+        }
+        copies
+    }
+
+    /// Deletes those of `journal_keys` whose changes the copies have, and publishes `progress` unless
+    /// they lack any (Z3). Returns a problem for each unreadable object.
     async fn finish_pass(
         &self,
-        progress: &BackupProgress,
+        mut progress: BackupProgress,
         journal_keys: &BTreeSet<String>,
-    ) -> Result<()> {
-        let store = &self.copy.store;
+    ) -> Result<Vec<String>> {
+        let (store, copies) = (&self.copy.store, self.list_copies().await);
         if is_bug_planted("backup_deletes_later_journal") {
             objects::delete_journal(store).await?;
         }
-        delete_objects(store, journal_keys.iter().cloned()).await?;
-        replace_object(store, PROGRESS_KEY, progress, |stored| stored == progress).await
+        let journal =
+            JournalComparison::read_objects(store, self.id, journal_keys, &copies).await?;
+        retry_step(|| delete_objects(store, journal.copied_keys.clone())).await?;
+        journal.ensure_copied()?;
+        // An unreadable object may hold erased rows.
+        if !journal.unreadable_keys.is_empty() {
+            progress.namespaces.iter_mut().for_each(|each| each.cleaned_before_ms = 0);
+        }
+        retry_step(|| replace_object(store, PROGRESS_KEY, &progress, |stored| *stored == progress))
+            .await?;
+        Ok(journal.list_problems())
     }
 }

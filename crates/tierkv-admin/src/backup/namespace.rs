@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
-use tierkv_engine::LogReader;
+use tierkv_engine::{LogReader, read_head_with_following_logs};
 use tierkv_format::backup::{CopyInfo, NamespaceProgress};
 use tierkv_format::edit::is_lost_edit;
 use tierkv_format::id::list_segment_prefixes;
@@ -23,7 +23,7 @@ use tierkv_tree::Tree;
 
 use super::objects::{delete_objects, download_table, store_object, upload_log};
 use super::upload_lease::UploadLease;
-use super::{Backup, BackupEnded, MAX_COPIED_BYTES};
+use super::{Backup, BackupEnded, MAX_COPIED_BYTES, SourceState};
 use crate::lost_edits::{is_newest_version_lost, list_lost_edits};
 use crate::manifests::ManifestPair;
 
@@ -56,6 +56,8 @@ pub(super) struct NamespaceState {
     /// The keys of the lost edits in copied tables, until each has a later version.
     lost_keys: BTreeSet<OwnedKey>,
     pub stream: Option<StreamId>,
+    /// The copy of the last attempt, without its log.
+    pub copied: Manifest,
 }
 
 async fn list_named_objects(tree: &Tree, manifest: &Manifest) -> Result<ObjectSet> {
@@ -111,13 +113,30 @@ impl Backup {
         reader: &LogReader,
     ) -> Result<(ManifestPair, Manifest)> {
         let pair = self.copy.read_manifest_pair(namespace).await?;
-        let source = reader.read_published_manifest(namespace).await?;
+        let source_state = *self.source_state.lock();
+        let source = match source_state {
+            SourceState::Retired => read_head_with_following_logs(reader, namespace).await?,
+            _ => reader.read_published_manifest(namespace).await?,
+        };
         ensure!(
             source.cluster_id == self.copy.cluster_record.cluster_id,
             "it belongs to another cluster"
         );
+        // An owner with an earlier revision may journal to the backup's former server.
+        let is_adopted = self.registered_revision.get() <= Some(&source.settings_revision);
+        ensure!(is_adopted || source_state != SourceState::MayRun, NotAnnounced);
         let Some(head) = pair.get_newest() else {
-            ensure!(self.is_source_stopped || source.backup_id == self.id, NotAnnounced);
+            let is_complete = match source_state {
+                _ if source.backup_id == self.id => true,
+                SourceState::MayRun => false,
+                // After a crash, a following log can hold a delete that no journal has.
+                SourceState::WasStopped => {
+                    read_head_with_following_logs(reader, namespace).await?.last_batch
+                        == source.last_batch
+                }
+                SourceState::Retiring | SourceState::Retired => true,
+            };
+            ensure!(is_complete, NotAnnounced);
             return Ok((pair, source));
         };
         if head.copy.is_none_or(|copy| copy.is_sealed) && !is_bug_planted("backup_ignores_seal") {
@@ -150,6 +169,7 @@ impl Backup {
         }
         state.stream = source.attachments.last().map(|attachment| attachment.stream);
         let mut copy = create_copy(&source);
+        state.copied = copy.clone();
         let mut progress = NamespaceProgress { last_batch: copy.last_batch, cleaned_before_ms: 0 };
         let is_current = |stored: &&&Arc<Manifest>| {
             (stored.copy, stored.epoch, stored.last_batch)

@@ -65,14 +65,40 @@ pub(super) async fn download_table(
     }
 }
 
-/// Returns `None` if the object is absent, or is a damaged upload.
-pub(super) async fn read_object<T: BackupObject>(store: &Store, key: &str) -> Result<Option<T>> {
+pub(super) enum StoredObject<T> {
+    Intact(T),
+    DamagedUpload,
+    /// Several GETs returned 404, which can be wrong.
+    NotFound,
+}
+
+pub(super) async fn read_stored_object<T: BackupObject>(
+    store: &Store,
+    key: &str,
+) -> Result<StoredObject<T>> {
     match store.get_uploaded_log(key, Priority::Compaction, Envelope::is_intact).await? {
         Download::Intact(object) if Envelope::is_intact(&object.bytes) => {
-            Ok(Some(T::from_bytes(&object.bytes)?))
+            Ok(StoredObject::Intact(T::from_bytes(&object.bytes)?))
         }
-        Download::Intact(_) | Download::NotFound => Ok(None),
+        Download::Intact(_) => Ok(StoredObject::DamagedUpload),
+        Download::NotFound => Ok(StoredObject::NotFound),
         Download::Invalid(_) => bail!("{key} is corrupt"),
+    }
+}
+
+/// Returns `None` after a 404, and for a damaged upload.
+pub(super) async fn read_object<T: BackupObject>(store: &Store, key: &str) -> Result<Option<T>> {
+    Ok(match read_stored_object(store, key).await? {
+        StoredObject::Intact(value) => Some(value),
+        StoredObject::DamagedUpload | StoredObject::NotFound => None,
+    })
+}
+
+/// Returns the condition of an upload that replaces the current state of `key`.
+pub(super) async fn read_condition(store: &Store, key: &str) -> Result<Condition> {
+    match store.get_etag(key, Priority::Compaction).await {
+        Err(StoreError::NotFound { .. }) => Ok(Condition::IfAbsent),
+        etag => Ok(Condition::IfMatch(etag?)),
     }
 }
 
@@ -85,10 +111,7 @@ pub(super) async fn replace_object<T: BackupObject>(
     is_final: impl Fn(&T) -> bool,
 ) -> Result<()> {
     for _ in 0..MAX_ATTEMPT_COUNT {
-        let condition = match store.get_etag(key, Priority::Compaction).await {
-            Err(StoreError::NotFound { .. }) => Condition::IfAbsent,
-            etag => Condition::IfMatch(etag?),
-        };
+        let condition = read_condition(store, key).await?;
         match read_object(store, key).await {
             Ok(Some(stored)) if is_final(&stored) => return Ok(()),
             Err(error) if error.is::<StoreError>() => return Err(error),

@@ -1,12 +1,12 @@
 //! Turns a backup into a cluster (Z5, Z6).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use tierkv_engine::{read_logs, update_cluster_record};
 use tierkv_format::backup::{
-    BackupFence, BackupLocation, BackupProgress, CopyInfo, FENCE_KEY, JOURNAL_PREFIX, Journal,
+    BackupFence, BackupLocation, BackupProgress, CopyInfo, FENCE_KEY, JOURNAL_PREFIX,
     JournalSection, PROGRESS_KEY,
 };
 use tierkv_format::key::is_request;
@@ -15,6 +15,7 @@ use tierkv_runtime::instrument::is_bug_planted;
 use tierkv_store::Priority;
 
 use super::BackupEnded;
+use super::journal::{SectionChain, Version, create_gap_error, is_beyond_copy, read_sections};
 use super::objects::{
     delete_journal, list_journal, read_object, replace_object, retry_step, upload_log,
 };
@@ -38,12 +39,10 @@ pub struct PromotionSummary {
     pub former_stores: Vec<BackupLocation>,
 }
 
-/// An epoch and one of its batches.
-type Version = (u64, u64);
-
 /// What the journal holds beyond the copy of one namespace.
 #[derive(Default)]
-struct LaterChanges {
+pub(super) struct LaterChanges {
+    chain: SectionChain,
     last_version: Version,
     clock_ms: u64,
     clearing_version: Option<Version>,
@@ -53,11 +52,16 @@ struct LaterChanges {
 }
 
 impl LaterChanges {
-    fn add_section(&mut self, section: JournalSection, copy: &Manifest) -> Result<()> {
-        let get_version = |batch| {
-            Some((section.epoch, batch))
-                .filter(|_| batch > copy.last_batch || section.epoch > copy.epoch)
-        };
+    pub fn is_empty(&self) -> bool {
+        self.last_version == Version::default() && self.drops.is_empty()
+    }
+
+    pub fn add_section(&mut self, section: JournalSection, copy: &Manifest) -> Result<()> {
+        let get_version =
+            |batch| Some((section.epoch, batch)).filter(|version| is_beyond_copy(*version, copy));
+        self.chain.add_section(&section);
+        self.last_version =
+            self.last_version.max(section.last_batch.and_then(get_version).unwrap_or_default());
         self.clock_ms = self.clock_ms.max(section.clock_ms);
         self.clearing_version =
             self.clearing_version.max(section.clearing_batch.and_then(get_version));
@@ -114,8 +118,10 @@ fn get_head(pair: &ManifestPair) -> Result<Manifest> {
 
 impl Admin {
     /// Makes this backup a cluster. `report_progress` gets a phase and its finished namespaces.
+    /// With `accepts_lost_deletes`, a gap in the journal raises its namespace's ledger floor instead of failing.
     pub async fn promote_backup(
         &self,
+        accepts_lost_deletes: bool,
         report_progress: impl Fn(&'static str, usize),
     ) -> Result<PromotionSummary> {
         let Some(source) = &self.cluster_record.source else {
@@ -128,10 +134,15 @@ impl Admin {
         };
         run_phase(count, CONCURRENT_REQUEST_COUNT, |done| report_progress("Checking", done), check)
             .await?;
+        // Until the fence closes, a pass can still fill a gap.
+        if !accepts_lost_deletes {
+            self.verify_journal().await?;
+        }
         let fence = BackupFence { backup_id: source.id, is_closed: true, is_lossless: false };
         retry_step(|| replace_object(&self.store, FENCE_KEY, &fence, |stored| stored.is_closed))
             .await?;
-        retry_step(|| self.apply_journal(source.id, &report_progress)).await?;
+        retry_step(|| self.apply_journal(source.id, accepts_lost_deletes, &report_progress))
+            .await?;
 
         let progress = read_object::<BackupProgress>(&self.store, PROGRESS_KEY).await;
         let finish = || async {
@@ -166,6 +177,7 @@ impl Admin {
     async fn apply_journal(
         &self,
         backup_id: u64,
+        accepts_lost_deletes: bool,
         report_progress: &impl Fn(&'static str, usize),
     ) -> Result<()> {
         let count = self.cluster_record.namespace_count;
@@ -185,13 +197,20 @@ impl Admin {
         }
         // Another promotion may have finished some.
         copies.retain(|(_, head, _)| head.copy.is_some());
-        let keys = Vec::from_iter(list_journal(&self.store).await?);
+        let mut keys = list_journal(&self.store).await?;
+        keys.retain(|_| !is_bug_planted("promotion_ignores_journal"));
         let entries = self.store.list_all(JOURNAL_PREFIX, Priority::Compaction).await?;
         let group_count =
             entries.iter().map(|entry| entry.length).sum::<u64>() / MAX_JOURNAL_BYTES + 1;
         let mut done_count = usize::from(count) - copies.len();
         for group in copies.chunks(copies.len().div_ceil(group_count as usize).max(1)) {
             let changes = self.read_journal(backup_id, &keys, group).await?;
+            for ((namespace, head, _), changes) in group.iter().zip(&changes) {
+                // Another promotion deletes the journal once it has finished all namespaces.
+                if !accepts_lost_deletes && !changes.chain.list_gaps(head).is_empty() {
+                    bail!("{}", create_gap_error(*namespace));
+                }
+            }
             let publications = group.iter().zip(changes);
             let publications = Vec::from_iter(
                 publications
@@ -211,18 +230,13 @@ impl Admin {
     async fn read_journal(
         &self,
         backup_id: u64,
-        keys: &[String],
+        keys: &BTreeSet<String>,
         copies: &[(NamespaceId, Manifest, ManifestPair)],
     ) -> Result<Vec<LaterChanges>> {
         let mut changes = Vec::from_iter(copies.iter().map(|_| LaterChanges::default()));
-        let mut reads = Vec::new();
-        for key in keys.iter().filter(|_| !is_bug_planted("promotion_ignores_journal")) {
-            reads.push(retry_step(move || self.read_journal_object(key)));
-        }
-        let mut reads = stream::iter(reads).buffer_unordered(CONCURRENT_REQUEST_COUNT);
-        while let Some(journal) = reads.try_next().await? {
-            let journal = journal.filter(|journal| journal.backup_id == backup_id);
-            for section in journal.into_iter().flat_map(|journal| journal.sections) {
+        let mut reads = read_sections(&self.store, backup_id, keys);
+        while let Some((_, sections)) = reads.next().await {
+            for section in sections? {
                 let index =
                     copies.binary_search_by_key(&section.namespace, |(_, head, _)| head.namespace);
                 if let Ok(index) = index {
@@ -231,29 +245,6 @@ impl Admin {
             }
         }
         Ok(changes)
-    }
-
-    /// Fails if a promotion of this backup would find an unreadable journal object.
-    pub async fn verify_journal(&self) -> Result<()> {
-        let keys = list_journal(&self.store).await?;
-        let reads = keys.iter().map(|key| retry_step(move || self.read_journal_object(key)));
-        let reads = stream::iter(reads).buffer_unordered(CONCURRENT_REQUEST_COUNT);
-        reads.try_for_each(|_| std::future::ready(Ok(()))).await
-    }
-
-    async fn read_journal_object(&self, key: &str) -> Result<Option<Journal>> {
-        let journal = read_object(&self.store, key).await;
-        let journal =
-            journal.context("a journal object is unreadable; deleting it undoes its deletes")?;
-        if journal.is_none() && self.store.get_object_length(key, Priority::Compaction).await? == 0
-        {
-            let entries = self.store.list_all(key, Priority::Compaction).await?;
-            ensure!(
-                entries.iter().all(|entry| entry.length == 0),
-                "{key} is listed, but GET returned 404"
-            );
-        }
-        Ok(journal)
     }
 
     async fn publish_promotion(
@@ -274,6 +265,11 @@ impl Admin {
         // An export of the source's later batches has writes that this cluster lacks (L3).
         manifest.start_branch(self.env.next_u64());
         manifest.last_batch = manifest.last_batch.max(batch);
+        // As after a repair that loses data, no earlier source or receipt counts.
+        if !changes.chain.list_gaps(copy).is_empty() {
+            manifest.ledger.iter_mut().for_each(|ledger| ledger.floor_ms = None);
+            (manifest.erased_before_ms, manifest.erasure_progress) = (0, None);
+        }
         if let Some((_, last)) = changes.drops.last_key_value() {
             manifest.last_batch = manifest.last_batch.max(last.batch);
             manifest.tree.dropped_prefixes.extend(changes.drops.values().cloned());

@@ -5,10 +5,9 @@ use std::collections::BTreeMap;
 use anyhow::{Result, bail, ensure};
 use tierkv_engine::read_head;
 use tierkv_format::{NamespaceId, ObjectInfo, SegmentKind};
-use tierkv_store::{Condition, Priority, StoreError};
 use tierkv_tree::Tree;
 
-use super::objects::{download_table, retry_step};
+use super::objects::{download_table, read_condition, retry_step};
 use crate::{Admin, Finding, ObjectKind, Problem};
 
 const MAX_ROUND_COUNT: usize = 4;
@@ -40,10 +39,7 @@ impl Admin {
         object: ObjectInfo,
     ) -> Result<()> {
         let (key, bytes) = download_table(&copy.store, namespace, object).await?;
-        let condition = match self.store.get_etag(&key, Priority::Compaction).await {
-            Err(StoreError::NotFound { .. }) => Condition::IfAbsent,
-            etag => Condition::IfMatch(etag?),
-        };
+        let condition = read_condition(&self.store, &key).await?;
         self.store.put_once(&key, bytes, condition).await;
         download_table(&self.store, namespace, object).await.map(drop)
     }

@@ -2,14 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytes::Bytes;
+use tierkv_engine::read_unless_absent;
 use tierkv_format::id::{SCRIPT_GENERATION_KEY, SCRIPT_PREFIX};
 use tierkv_lua::{compute_digest, parse_digest};
-use tierkv_store::{Download, ListedName, Object, Priority, Store, StoreError};
+use tierkv_store::{Download, ListedName, Priority, Store};
 
 use super::Backup;
-use super::objects::{delete_objects, store_object};
+use super::objects::{delete_objects, read_condition, store_object};
 
 pub(super) async fn list_scripts(store: &Store) -> Result<BTreeSet<String>> {
     let parse_name = |name: &str| match parse_digest(name.as_bytes()) {
@@ -22,36 +23,88 @@ pub(super) async fn list_scripts(store: &Store) -> Result<BTreeSet<String>> {
 }
 
 async fn read_generation(store: &Store) -> Result<Option<Bytes>> {
-    match store.get_object(SCRIPT_GENERATION_KEY, Priority::Compaction).await {
-        Err(StoreError::NotFound { .. }) => Ok(None),
-        object => Ok(Some(object?.bytes)),
+    match read_unless_absent(store, SCRIPT_GENERATION_KEY, |_| true).await? {
+        Download::Intact(object) | Download::Invalid(object) => Ok(Some(object.bytes)),
+        Download::NotFound => Ok(None),
     }
+}
+
+enum StoredScript {
+    Intact(Bytes),
+    /// It was never acknowledged.
+    DamagedUpload,
+    /// It is corrupt, or several GETs returned 404.
+    Unreadable,
+}
+
+async fn read_script(store: &Store, key: &str) -> Result<StoredScript> {
+    let is_intact = |bytes: &[u8]| key.as_bytes().ends_with(&compute_digest(bytes));
+    Ok(match store.get_uploaded_object(key, Priority::Compaction, is_intact).await? {
+        Download::Intact(object) if is_intact(&object.bytes) => StoredScript::Intact(object.bytes),
+        Download::Intact(_) => StoredScript::DamagedUpload,
+        Download::Invalid(_) | Download::NotFound => StoredScript::Unreadable,
+    })
+}
+
+/// Fails if a listed script of `store` is unreadable.
+pub(super) async fn verify_scripts(store: &Store) -> Result<()> {
+    for key in list_scripts(store).await? {
+        let is_intact = matches!(read_script(store, &key).await?, StoredScript::Intact(_));
+        ensure!(
+            is_intact || !list_scripts(store).await?.contains(&key),
+            "{key} is unreadable; restart `tierkv backup` to replace it"
+        );
+    }
+    Ok(())
+}
+
+/// Corruption leaves an object's ETag and CRC unchanged, so only a download proves the result.
+async fn replace_script(store: &Store, key: &str, text: Bytes) -> Result<()> {
+    store.put_once(key, text, read_condition(store, key).await?).await;
+    let is_intact = matches!(read_script(store, key).await?, StoredScript::Intact(_));
+    ensure!(is_intact, "the upload of {key} failed");
+    Ok(())
 }
 
 impl Backup {
     /// `listed_keys` are the backup's scripts from before the last check that it is not promoted.
-    pub(super) async fn copy_scripts(&self, listed_keys: &BTreeSet<String>) -> Result<()> {
-        let generation = read_generation(&self.source.store).await?;
-        let keys = list_scripts(&self.source.store).await?;
+    /// Returns a problem for each script that is unreadable in both buckets.
+    pub(super) async fn copy_scripts(&self, listed_keys: &BTreeSet<String>) -> Result<Vec<String>> {
+        let (source, copy) = (&self.source.store, &self.copy.store);
+        let generation = read_generation(source).await?;
+        let (keys, mut unreadable_keys) = (list_scripts(source).await?, BTreeSet::new());
         let mut proven_keys = self.proven_scripts.lock().await;
         proven_keys.retain(|key| listed_keys.contains(key));
         for key in &keys - &proven_keys {
-            let verify = |object: &Object| key.as_bytes().ends_with(&compute_digest(&object.bytes));
-            // The source has no usable text for the others either.
-            if let Download::Intact(object) =
-                self.source.store.get_verified_object(&key, Priority::Compaction, verify).await?
-            {
-                store_object(&self.copy.store, &key, object.bytes).await?;
-                proven_keys.insert(key);
+            let is_listed = listed_keys.contains(&key);
+            if !is_listed || !matches!(read_script(copy, &key).await?, StoredScript::Intact(_)) {
+                match read_script(source, &key).await? {
+                    StoredScript::Intact(text) if is_listed => {
+                        replace_script(copy, &key, text).await?
+                    }
+                    StoredScript::Intact(text) => store_object(copy, &key, text).await?,
+                    StoredScript::DamagedUpload => continue,
+                    StoredScript::Unreadable => {
+                        unreadable_keys.insert(key);
+                        continue;
+                    }
+                }
             }
+            proven_keys.insert(key);
         }
         // Only `SCRIPT FLUSH` deletes scripts. Without one, the source has lost them.
         if let Some(generation) = generation
-            && read_generation(&self.copy.store).await?.as_ref() != Some(&generation)
+            && read_generation(copy).await?.as_ref() != Some(&generation)
         {
-            delete_objects(&self.copy.store, listed_keys - &keys).await?;
-            store_object(&self.copy.store, SCRIPT_GENERATION_KEY, generation).await?;
+            delete_objects(copy, listed_keys - &keys).await?;
+            store_object(copy, SCRIPT_GENERATION_KEY, generation).await?;
         }
-        Ok(())
+        if !unreadable_keys.is_empty() {
+            unreadable_keys = &unreadable_keys & &list_scripts(source).await?;
+        }
+        let describe = |key| {
+            format!("the cluster's {key} is unreadable; delete it, and load that script again")
+        };
+        Ok(unreadable_keys.iter().map(describe).collect())
     }
 }

@@ -74,7 +74,15 @@ impl Changes {
         }
         let (namespace, dropped_prefixes) =
             (namespace.into(), self.dropped_prefixes.unwrap_or_default());
-        JournalSection { namespace, epoch, clock_ms, clearing_batch, records, dropped_prefixes }
+        JournalSection {
+            namespace,
+            epoch,
+            clock_ms,
+            clearing_batch,
+            records,
+            dropped_prefixes,
+            ..JournalSection::default()
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! A node's requests to the backup's bucket.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -11,7 +12,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tierkv_format::NamespaceId;
 use tierkv_format::backup::{
-    BackupFence, BackupLocation, BackupObject, BackupProgress, FENCE_KEY, Journal,
+    BackupFence, BackupLocation, BackupObject, BackupProgress, FENCE_KEY, Journal, JournalSection,
     NamespaceProgress, PROGRESS_KEY, get_journal_key,
 };
 use tierkv_runtime::Env;
@@ -306,12 +307,18 @@ impl BackupLink {
     }
 
     async fn run_uploads(&self, store: &Store) {
+        let mut stored_batches = BTreeMap::new();
         loop {
             let mut journal = Journal { backup_id: self.location.id, sections: Vec::new() };
             let mut batches = Vec::new();
             for (id, changes) in self.wait_for_published_changes().await {
-                batches.push((id, changes.get_last_batch()));
-                journal.sections.push(changes.into_section(id).await);
+                let last_batch = changes.get_last_batch();
+                batches.push((id, last_batch));
+                journal.sections.push(JournalSection {
+                    last_batch: Some(last_batch),
+                    previous_batch: stored_batches.get(&id).copied(),
+                    ..changes.into_section(id).await
+                });
             }
             let (bytes, next_time) = (journal.to_bytes(), Instant::now() + MIN_UPLOAD_INTERVAL);
             drop(journal);
@@ -323,7 +330,10 @@ impl BackupLink {
                 self.upload_journal(store, upload.bytes.clone(), is_retry)
             };
             self.retry_until_done(upload_timeout, attempt).await;
-            self.queues.lock().record_upload(&upload.into_inner().batches);
+            let batches = upload.into_inner().batches;
+            self.queues.lock().record_upload(&batches);
+            stored_batches.extend(batches);
+            stored_batches.retain(|id, _| self.queues.lock().has_queue(*id));
             sleep_until(next_time).await;
         }
     }

@@ -84,9 +84,7 @@ pub async fn open_admin(location: &StoreOptions) -> Result<Admin> {
 
 pub async fn run_verify(args: VerifyArgs) -> Result<()> {
     let admin = open_admin(&args.location).await?;
-    if admin.cluster_record.source.is_some() {
-        admin.verify_journal().await?;
-    }
+    admin.verify_backup_objects().await?;
     let report = admin.verify(&args.namespace).await?;
     print_line(if args.json {
         serde_json::to_string_pretty(&report)?

@@ -62,6 +62,9 @@ pub struct PromoteArgs {
     /// Move the cluster here without loss. Its nodes must be stopped, and can never start on the old bucket again
     #[arg(long, conflicts_with = "accept_lost_writes")]
     cutover: bool,
+    /// With --accept-lost-writes: accept that the backup has lost journal objects, whose deletes are undone
+    #[arg(long, requires = "accept_lost_writes")]
+    accept_lost_deletes: bool,
 }
 
 /// Returns the form in which the cluster record holds it.
@@ -194,6 +197,7 @@ pub async fn run_backup(args: BackupArgs) -> Result<()> {
     } else {
         let summary =
             backup.run_pass(false, move |count| progress.set_position(count as u64)).await?;
+        ensure!(summary.problems.is_empty(), "{}", summary.problems.join("\n"));
         print_line(describe_pass(&summary))?;
     }
     print_line(format!(
@@ -211,6 +215,7 @@ async fn follow_source(backup: &Arc<Backup>, progress: Progress) -> Result<()> {
         let report = move |count| progress.iter().for_each(|each| each.set_position(count as u64));
         match backup.run_pass(true, report).await {
             Ok(summary) => {
+                summary.problems.iter().for_each(|problem| eprintln!("warning: {problem}"));
                 // A closed output must not stop the backup.
                 let _ = print_line(describe_pass(&summary));
                 sleep_until(start_time + summary.interval).await;
@@ -268,13 +273,19 @@ pub async fn run_promote(args: PromoteArgs) -> Result<()> {
             open_admin(&args.location.locate_copy(source)).await.context("the old bucket")?;
         let check_stopped =
             || async { ensure_offline(&source).await.context("--cutover needs all nodes stopped") };
-        source.retire_into(&admin, check_stopped, |count| report("Copying", count)).await?;
+        source.retire_into(&admin, check_stopped, report).await?;
     }
-    let summary = admin.promote_backup(report).await?;
+    let summary = admin.promote_backup(args.accept_lost_deletes, report).await?;
     drop(progress);
     print_line(match (&record.source, summary.copied_before_ms) {
         (None, _) => format!("{url} is already a cluster."),
         _ if args.cutover => format!("{url} is now a cluster, with every acknowledged write."),
+        _ if args.accept_lost_deletes => format!(
+            "{url} is now a cluster. Before clients connect, repeat the deletes and erasures since {}.",
+            summary
+                .copied_before_ms
+                .map_or("the backup began".into(), |ms| format_time(ms / 1000 * 1000))
+        ),
         (Some(_), None) => format!("{url} is now a cluster, with every acknowledged delete."),
         (Some(_), Some(time_ms)) => format!(
             "{url} is now a cluster, with every acknowledged delete and every write from before {}.",

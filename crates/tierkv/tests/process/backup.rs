@@ -1,5 +1,6 @@
 //! `backup` and `promote`, on real processes and two store servers.
 
+mod content;
 mod sources;
 
 use std::collections::BTreeMap;

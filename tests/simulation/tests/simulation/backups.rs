@@ -510,3 +510,18 @@ fn damage_of_either_bucket_is_an_error_and_replaces_no_intact_copy() {
         check_promotion(&world, &[("GET key", create_text("1"))]).await;
     });
 }
+
+#[test]
+fn promotion_refuses_a_journal_with_a_gap_until_a_pass_fills_it() {
+    check_rule("journal_gap_is_ignored", create_parameters(1), |world| async move {
+        let (mut client, _) = start_cluster(&world).await;
+        run_commands(&mut client, "SET key 1").await;
+        run_one_pass(&world).await.unwrap();
+        run_commands(&mut client, "DEL key").await;
+        world.backup_backend.remove_object(&world.backup_backend.list_keys(JOURNAL_PREFIX)[0]);
+        run_commands(&mut client, "DEL {key}other").await;
+        promote_backup(&world).await.unwrap_err();
+        run_one_pass(&world).await.unwrap();
+        check_promotion(&world, &[("GET key", Reply::Null)]).await;
+    });
+}

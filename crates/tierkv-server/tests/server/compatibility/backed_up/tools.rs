@@ -96,6 +96,6 @@ impl BucketPair {
     }
 
     pub async fn promote_backup(&self) {
-        self.open_admin(&self.backup).await.promote_backup(|_, _| ()).await.unwrap();
+        self.open_admin(&self.backup).await.promote_backup(false, |_, _| ()).await.unwrap();
     }
 }

@@ -1,0 +1,204 @@
+//! Reads, verifies and collects the journal of a backup (Z3, Z11).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use tierkv_format::backup::{BackupFence, FENCE_KEY, Journal, JournalSection};
+use tierkv_format::{Manifest, NamespaceId};
+use tierkv_runtime::instrument::is_bug_planted;
+use tierkv_store::{ListedName, Priority, Store, StoreError};
+
+use super::BackupEnded;
+use super::objects::{StoredObject, list_journal, read_object, read_stored_object, retry_step};
+use super::promotion::LaterChanges;
+use super::scripts::verify_scripts;
+use crate::Admin;
+
+const CONCURRENT_READ_COUNT: usize = 128;
+
+/// An epoch and one of its batches.
+pub(super) type Version = (u64, u64);
+
+pub(super) fn is_beyond_copy((epoch, batch): Version, copy: &Manifest) -> bool {
+    batch > copy.last_batch || epoch > copy.epoch
+}
+
+/// The sections of one namespace, each of which names its predecessor.
+#[derive(Default)]
+pub(super) struct SectionChain {
+    stored: BTreeSet<Version>,
+    named: BTreeSet<Version>,
+}
+
+impl SectionChain {
+    pub fn add_section(&mut self, section: &JournalSection) {
+        self.stored.extend(section.last_batch.map(|batch| (section.epoch, batch)));
+        self.named.extend(section.previous_batch.map(|batch| (section.epoch, batch)));
+    }
+
+    /// Returns the last version of each lost section that `copy` does not include.
+    pub fn list_gaps(&self, copy: &Manifest) -> Vec<Version> {
+        let missing = self.named.difference(&self.stored).copied();
+        missing
+            .filter(|version| {
+                is_beyond_copy(*version, copy) && !is_bug_planted("journal_gap_is_ignored")
+            })
+            .collect()
+    }
+}
+
+pub(super) fn create_gap_error(namespace: NamespaceId) -> BackupEnded {
+    BackupEnded(format!(
+        "the journal has lost an object with acknowledged deletes of namespace {namespace}; run \
+         `tierkv backup` if the cluster's bucket still exists, or promote with --accept-lost-deletes"
+    ))
+}
+
+/// Returns `None` for a damaged upload, which was never acknowledged, and for a deleted object.
+async fn read_journal_object(store: &Store, key: &str) -> Result<Option<Journal>> {
+    match read_stored_object(store, key).await? {
+        StoredObject::Intact(journal) => Ok(Some(journal)),
+        StoredObject::DamagedUpload => Ok(None),
+        StoredObject::NotFound => {
+            let names = store.list_union(key, Priority::Compaction, |_| ListedName::Selected(()));
+            ensure!(names.await?.is_empty(), "{key} is listed, but GET returned 404");
+            Ok(None)
+        }
+    }
+}
+
+/// Returns each key with the sections of the backup `backup_id` in its object.
+pub(super) fn read_sections<'a>(
+    store: &'a Store,
+    backup_id: u64,
+    keys: &'a BTreeSet<String>,
+) -> impl Stream<Item = (&'a String, Result<Vec<JournalSection>>)> {
+    let read = |key: &'a String| async move {
+        let journal = retry_step(|| read_journal_object(store, key)).await;
+        let journal =
+            journal.context("a journal object is unreadable; deleting it undoes its deletes");
+        let select = |journal: Option<Journal>| {
+            journal.filter(|journal| journal.backup_id == backup_id).unwrap_or_default().sections
+        };
+        (key, journal.map(select))
+    };
+    stream::iter(Vec::from_iter(keys.iter().map(read))).buffer_unordered(CONCURRENT_READ_COUNT)
+}
+
+/// Journal objects, by their relation to the copies of all namespaces.
+#[derive(Default)]
+pub(super) struct JournalComparison {
+    /// A promotion would take nothing from these.
+    pub copied_keys: Vec<String>,
+    pub unreadable_keys: Vec<String>,
+    /// An object with changes that the copy of the namespace lacks.
+    later_object: Option<(String, u32)>,
+}
+
+impl JournalComparison {
+    /// `copies` has one manifest for each namespace.
+    pub async fn read_objects(
+        store: &Store,
+        backup_id: u64,
+        keys: &BTreeSet<String>,
+        copies: &[Manifest],
+    ) -> Result<Self> {
+        let (mut comparison, mut reads) = (Self::default(), read_sections(store, backup_id, keys));
+        while let Some((key, result)) = reads.next().await {
+            let sections = match result {
+                Err(error) if !error.is::<StoreError>() => {
+                    comparison.unreadable_keys.push(key.clone());
+                    continue;
+                }
+                result => result?,
+            };
+            let mut later_namespace = None;
+            for section in sections {
+                let (namespace, mut changes) = (section.namespace, LaterChanges::default());
+                let copy = copies.get(namespace as usize);
+                changes
+                    .add_section(section, copy.with_context(|| format!("{key} is malformed"))?)?;
+                later_namespace = later_namespace.or((!changes.is_empty()).then_some(namespace));
+            }
+            match later_namespace {
+                Some(namespace) => comparison.later_object = Some((key.clone(), namespace)),
+                None => comparison.copied_keys.push(key.clone()),
+            }
+        }
+        Ok(comparison)
+    }
+
+    pub fn list_problems(&self) -> Vec<String> {
+        let describe = |key| {
+            format!(
+                "{key} is unreadable, which blocks erasure and promotion; if the cluster's bucket is intact, delete it"
+            )
+        };
+        self.unreadable_keys.iter().map(describe).collect()
+    }
+
+    /// The objects were listed before the source was read, so it fails only if the source lacks a batch.
+    pub fn ensure_copied(&self) -> Result<()> {
+        if let Some((key, namespace)) = &self.later_object {
+            bail!(
+                "{key} has deletes that the cluster's namespace {namespace} lacks; after a crash, \
+                 start the nodes, and after a rollback, promote the backup"
+            );
+        }
+        Ok(())
+    }
+}
+
+impl Admin {
+    async fn list_journal_gaps(&self, backup_id: u64) -> Result<BTreeSet<(NamespaceId, Version)>> {
+        let keys = retry_step(|| list_journal(&self.store)).await?;
+        let mut chains = BTreeMap::<NamespaceId, SectionChain>::new();
+        let mut reads = read_sections(&self.store, backup_id, &keys);
+        while let Some((_, sections)) = reads.next().await {
+            for section in sections? {
+                chains.entry(section.namespace as NamespaceId).or_default().add_section(&section);
+            }
+        }
+        // A pass publishes its copies before it deletes objects, so the copies are read last.
+        let list_gaps = |(namespace, chain): (NamespaceId, SectionChain)| async move {
+            let pair = retry_step(|| self.read_manifest_pair(namespace)).await?;
+            let copy = pair.get_newest().filter(|head| head.copy.is_some());
+            let gaps = copy.into_iter().flat_map(|copy| chain.list_gaps(copy));
+            anyhow::Ok(Vec::from_iter(gaps.map(|version| (namespace, version))))
+        };
+        let checks = stream::iter(Vec::from_iter(chains.into_iter().map(list_gaps)));
+        let gaps = checks.buffer_unordered(CONCURRENT_READ_COUNT).try_concat().await?;
+        Ok(gaps.into_iter().collect())
+    }
+
+    /// Checks the objects of a backup that no manifest names. It does nothing for a cluster.
+    pub async fn verify_backup_objects(&self) -> Result<()> {
+        let Some(source) = &self.cluster_record.source else { return Ok(()) };
+        let advice =
+            "the cluster's deletes fail, so promote this backup, or destroy it and start another";
+        let fence = read_object::<BackupFence>(&self.store, FENCE_KEY).await;
+        let fence =
+            fence.or_else(|error| if error.is::<StoreError>() { Err(error) } else { Ok(None) })?;
+        ensure!(
+            fence.is_some_and(|fence| fence.backup_id == source.id),
+            "{FENCE_KEY} is missing or corrupt; {advice}"
+        );
+        verify_scripts(&self.store).await?;
+        self.verify_journal().await
+    }
+
+    /// Fails if a promotion of this backup would find an unreadable or lost journal object.
+    pub async fn verify_journal(&self) -> Result<()> {
+        let Some(source) = &self.cluster_record.source else { return Ok(()) };
+        let gaps = self.list_journal_gaps(source.id).await?;
+        // A listing can show a new object without its predecessor, which the next listing has.
+        if !gaps.is_empty()
+            && let Some((namespace, _)) =
+                (&self.list_journal_gaps(source.id).await? & &gaps).first()
+        {
+            bail!(create_gap_error(*namespace));
+        }
+        Ok(())
+    }
+}
