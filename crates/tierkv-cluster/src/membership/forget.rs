@@ -8,7 +8,7 @@ use super::exit_wait::{ExitPolicy, compute_exit_wait, ensure_unanswered, wait_fo
 use super::member::{Member, NodeState};
 use super::registration::Registration;
 use super::registry::{clear_unusable_registration, create_unreadable_error, update_registration};
-use super::stop_check::ensure_nodes_stopped;
+use super::stop_check::{ensure_nodes_stopped, list_named_node_ids};
 use crate::config::validate_name;
 use crate::error::ClusterError;
 use crate::transport::{MemberRecord, Network, Predecessor, RegistrationDetails};
@@ -103,7 +103,12 @@ async fn update_stopped_node(
     clear_unusable_registration(store, node_id).await?;
     let checked =
         ensure_nodes_stopped(env, store, cluster_record, network, vec![node_id.into()]).await?;
-    let checked = checked.get(node_id).ok_or_else(|| ClusterError::UnknownNode(node_id.into()))?;
+    let checked = &checked[node_id];
+    if *checked == Registration::Missing
+        && !list_named_node_ids(store, cluster_record).await?.iter().any(|id| id == node_id)
+    {
+        return Err(ClusterError::UnknownNode(node_id.into()));
+    }
     // A refusal must not come only after the wait.
     change(checked)?;
     if let ExitPolicy::Wait(report_wait) = policy {

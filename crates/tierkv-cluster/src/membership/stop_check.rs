@@ -8,28 +8,34 @@ use std::future::poll_fn;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tierkv_format::ClusterRecord;
+use tierkv_format::{ClusterRecord, Manifest};
 use tierkv_runtime::Env;
 use tierkv_store::Store;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::lost_registry::collect_from_heads;
 use super::member::{Member, NodeState};
 use super::registration::Registration;
 use super::registration_lease::READ_VALIDITY;
-use super::registry::{READ_CONCURRENCY, list_node_ids, read_registration, update_registration};
+use super::registry::{
+    READ_CONCURRENCY, list_node_ids, parse_node_id, read_registration, update_registration,
+};
 use crate::error::ClusterError;
 use crate::transport::{Body, Codec, MAX_DATAGRAM_BYTES, Message, Network, RegistrationDetails};
 
 /// A node's answer to a challenge may take this many times as long as writing the challenge did.
 const LATENCY_FACTOR: u32 = 4;
 
-/// Fails unless every process of every registered node is known to have exited.
+/// Fails unless every process of every node is known to have exited. That includes a node that a listing
+/// or a head names, although its registration returns 404.
 pub async fn ensure_no_node_runs(
     env: &Env,
     store: &Store,
     cluster_record: &ClusterRecord,
     network: &dyn Network,
 ) -> Result<(), ClusterError> {
+    // A process registers before a head names it, so the listings must follow.
+    let named_node_ids = list_named_node_ids(store, cluster_record).await?;
     let mut checked =
         ensure_nodes_stopped(env, store, cluster_record, network, list_node_ids(store).await?)
             .await?;
@@ -37,11 +43,27 @@ pub async fn ensure_no_node_runs(
     let mut node_ids = list_node_ids(store).await?;
     node_ids.retain(|node_id| !checked.contains_key(node_id));
     checked.extend(ensure_nodes_stopped(env, store, cluster_record, network, node_ids).await?);
+    for node_id in named_node_ids {
+        checked.entry(node_id).or_insert(Registration::Missing);
+    }
     checked.retain(|_, registration| !have_all_processes_exited(network, registration));
     match checked.is_empty() {
         true => Ok(()),
         false => Err(ClusterError::NodesMayRun(checked.into_keys().collect())),
     }
+}
+
+/// Returns the nodes of the owners and witnesses of the namespaces that are not released.
+pub(super) async fn list_named_node_ids(
+    store: &Store,
+    cluster_record: &ClusterRecord,
+) -> Result<Vec<String>, ClusterError> {
+    let list_node_ids = |manifest: &Manifest| {
+        let processes = manifest.owner.iter().chain(&manifest.witness_processes);
+        let processes = processes.filter(|_| !manifest.is_released);
+        processes.filter_map(|process| parse_node_id(&process.node_id)).collect()
+    };
+    collect_from_heads(store, cluster_record, list_node_ids).await
 }
 
 fn have_all_processes_exited(network: &dyn Network, registration: &Registration) -> bool {
@@ -60,7 +82,7 @@ pub(super) fn has_process_exited(
     member.is_terminated() || details.socket_id.is_some_and(is_socket_closed)
 }
 
-/// Fails if one of `node_ids` answers. Otherwise returns the registrations that exist.
+/// Fails if one of `node_ids` answers. Otherwise returns their registrations.
 pub(super) async fn ensure_nodes_stopped(
     env: &Env,
     store: &Store,
@@ -80,10 +102,9 @@ pub(super) async fn ensure_nodes_stopped(
     let mut challenges = stream::iter(node_ids).map(challenge_node).buffered(READ_CONCURRENCY);
     let (mut registrations, mut answer_time) = (BTreeMap::new(), Duration::ZERO);
     while let Some((node_id, registration, latency)) = challenges.try_next().await? {
-        if registration == Registration::Missing {
-            continue;
-        }
-        if !registration.get_member().is_some_and(Member::is_terminated) {
+        if registration != Registration::Missing
+            && !registration.get_member().is_some_and(Member::is_terminated)
+        {
             answer_time = answer_time.max(get_answer_timeout(latency));
         }
         registrations.insert(node_id, registration);

@@ -9,7 +9,6 @@ use tierkv_admin::{
     Admin, Backup, BackupEnded, BackupSource, DestructionEvidence, ForgetOutcome, PassSummary,
 };
 use tierkv_bulk::Progress;
-use tierkv_cluster::list_node_addresses;
 use tierkv_engine::BackupConnector;
 use tierkv_format::backup::BackupLocation;
 use tierkv_runtime::Env;
@@ -184,8 +183,7 @@ pub async fn run_backup(args: BackupArgs) -> Result<()> {
         accepts_new_endpoint: args.accept_new_endpoint,
     };
     let copy = admin.register_backup(create_store(&env, backend), source, target.clone()).await?;
-    let is_source_stopped =
-        list_node_addresses(&admin.store).await.is_ok_and(|nodes| nodes.is_empty());
+    let is_source_stopped = ensure_offline(&admin).await.is_ok();
     let progress = Progress::new("Copying", admin.cluster_record.namespace_count.into());
     let backup = Backup::new(admin, copy, is_source_stopped);
     if args.follow {

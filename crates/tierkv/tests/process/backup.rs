@@ -1,6 +1,7 @@
 //! `backup` and `promote`, on real processes and two store servers.
 
 mod content;
+mod running_nodes;
 mod sources;
 
 use std::collections::BTreeMap;
