@@ -36,6 +36,8 @@ pub enum ClusterError {
         "the store no longer holds this node's cluster; its prefix was deleted or initialized again"
     )]
     ClusterDeleted,
+    #[error("the cluster record has changed: {0}")]
+    RefusedByRecord(String),
     #[error("the registration of node {node_id} is unusable: {reason}")]
     Registration { node_id: String, reason: String },
     #[error(

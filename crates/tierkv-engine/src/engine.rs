@@ -234,6 +234,12 @@ impl Engine {
             return Err(EngineError::Foreign { object: CLUSTER_RECORD_KEY.into() });
         }
         let former_revision = self.get_settings_revision();
+        if record.revision > former_revision
+            && record.features.contains(Feature::DeletionLedger)
+            && record.ledger_key_fingerprint != self.cluster_record.ledger_key_fingerprint
+        {
+            self.config.check_ledger_key(record)?;
+        }
         self.adopt_backup(record);
         self.revision.adopt_settings(record);
         self.adopt_features(record.features);

@@ -159,29 +159,45 @@ impl Backup {
 
     /// Copies the settings and scripts.
     async fn start_pass(&self) -> Result<PassStart> {
-        let Admin { env, store, .. } = &self.copy;
+        let store = &self.copy.store;
         let start_ms = store.read_validated_time_ms().await?;
         let journal_keys = list_journal(store).await?;
         let script_keys = scripts::list_scripts(store).await?;
         self.check_fence().await?;
+        let record = self.copy_record().await?;
+        self.registered_revision.get_or_init(|| record.revision);
+        let problems = self.copy_scripts(&script_keys).await?;
+        Ok(PassStart { start_ms, journal_keys, record, problems })
+    }
+
+    /// Gives the backup the source's record, and returns that. It reads the backup's first, so that
+    /// it never replaces a later ledger key or later settings (Z12).
+    async fn copy_record(&self) -> Result<ClusterRecord> {
+        let former_revision = recover_record(&self.copy.store).await?.revision;
         let record = recover_record(&self.source.store).await?;
         if record.backup.as_ref().is_none_or(|backup| backup.id != self.id) {
             bail!(BackupEnded("the cluster has forgotten this backup".into()));
         }
-        let copy_settings = |copy: &mut ClusterRecord| {
-            if let Some(source) = copy.source.clone().filter(|source| source.id == self.id) {
-                *copy = ClusterRecord {
-                    revision: copy.revision,
-                    earlier_revisions: copy.earlier_revisions.clone(),
-                    features: copy.features.union(record.features),
-                    ..registration::create_copy_record(&record, source)
-                };
+        let create_expected = |copy: &ClusterRecord| {
+            let source = copy.source.clone().filter(|source| source.id == self.id)?;
+            Some(ClusterRecord {
+                revision: copy.revision,
+                earlier_revisions: copy.earlier_revisions.clone(),
+                features: copy.features.union(record.features),
+                ..registration::create_copy_record(&record, source)
+            })
+        };
+        let replace = |copy: &mut ClusterRecord| {
+            if let Some(expected) =
+                create_expected(copy).filter(|_| copy.revision == former_revision)
+            {
+                *copy = expected;
             }
         };
-        update_cluster_record(env, store, copy_settings).await?;
-        self.registered_revision.get_or_init(|| record.revision);
-        let problems = self.copy_scripts(&script_keys).await?;
-        Ok(PassStart { start_ms, journal_keys, record, problems })
+        let stored = update_cluster_record(&self.copy.env, &self.copy.store, replace).await?;
+        let expected = create_expected(&stored).ok_or_else(BackupEnded::for_promotion)?;
+        ensure!(stored == expected, "another process changed the backup's cluster record");
+        Ok(record)
     }
 
     async fn check_fence(&self) -> Result<()> {

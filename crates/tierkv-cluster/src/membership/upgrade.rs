@@ -236,7 +236,8 @@ pub(crate) async fn refresh_cluster_record(
     store_requested_settings(&membership.node.engine, &record, requested).await
 }
 
-/// Adopts each new revision of the cluster record, and stops the process if another cluster replaces it.
+/// Adopts each new revision of the cluster record, and stops the process if another cluster replaces it,
+/// if a cutover retires it, or if it requires another ledger key.
 pub(crate) async fn watch_cluster_record(
     membership: Arc<Membership>,
     mut requested: StoredSettings,
@@ -265,6 +266,11 @@ pub(crate) async fn watch_cluster_record(
                 if is_own_cluster_stored(&membership.node.engine).await == Some(false) =>
             {
                 let error = ClusterError::ClusterDeleted;
+                tracing::error!(%error, "this node stops");
+                return stop_process(error);
+            }
+            Err(cause @ (EngineError::LedgerKey(_) | EngineError::Retired { .. })) => {
+                let error = ClusterError::RefusedByRecord(cause.to_string());
                 tracing::error!(%error, "this node stops");
                 return stop_process(error);
             }

@@ -10,11 +10,11 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tierkv_format::NamespaceId;
 use tierkv_format::backup::{
     BackupFence, BackupLocation, BackupObject, BackupProgress, FENCE_KEY, Journal, JournalSection,
     NamespaceProgress, PROGRESS_KEY, get_journal_key,
 };
+use tierkv_format::{ClusterRecord, NamespaceId};
 use tierkv_runtime::Env;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_store::{Download, Priority, Store, StoreError};
@@ -22,9 +22,12 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::journal::{Changes, JournalEntry, JournalQueues, JournalWait, QueueId};
+use super::settings::add_erase_settings;
 use super::source::{BackupConnector, find_cluster_record, is_source_store};
 use crate::backoff::Backoff;
 use crate::engine::Engine;
+use crate::error::EngineError;
+use crate::manifest::update_cluster_record;
 use crate::write::WriteContext;
 
 /// Limits the requests of a node with frequent deletes.
@@ -46,6 +49,10 @@ enum LinkError {
         "the backup was promoted or destroyed; stop this cluster, or run `tierkv backup --forget`"
     )]
     Closed,
+    #[error("cannot store the erase settings in the backup's record: {0}")]
+    Settings(EngineError),
+    #[error("the backup's record has another ledger key; run `tierkv backup`")]
+    OtherLedgerKey,
     #[error("no connector is set")]
     NoConnector,
     #[error(
@@ -70,6 +77,10 @@ pub(crate) struct BackupLink {
     /// The cluster's store, whose upload gate stops a replaced process.
     source_store: Store,
     connector: Option<Arc<dyn BackupConnector>>,
+    /// The latest revision of the cluster's record.
+    own_record: Mutex<ClusterRecord>,
+    /// The revision whose erase settings the backup's record has.
+    stored_revision: Mutex<Option<u64>>,
     queues: Mutex<JournalQueues>,
     batch_added: Notify,
     is_connected: watch::Sender<bool>,
@@ -87,18 +98,24 @@ async fn read_object<T: BackupObject>(store: &Store, key: &str) -> Result<Option
 }
 
 impl BackupLink {
-    pub(super) fn new(engine: &Engine, location: BackupLocation) -> Self {
+    pub(super) fn new(engine: &Engine, location: BackupLocation, record: &ClusterRecord) -> Self {
         Self {
             location,
             env: engine.env.clone(),
             source_store: engine.store.clone(),
             connector: engine.config.backup_connector.clone(),
+            own_record: Mutex::new(record.clone()),
+            stored_revision: Mutex::default(),
             queues: Mutex::default(),
             batch_added: Notify::new(),
             is_connected: watch::Sender::default(),
             is_foreign: AtomicBool::default(),
             progress: Mutex::default(),
         }
+    }
+
+    pub(super) fn adopt_record(&self, record: &ClusterRecord) {
+        self.own_record.lock().clone_from(record);
     }
 
     /// `last_batch` is that of the write queue, whose lock the caller holds. The same holds for the next methods.
@@ -204,12 +221,36 @@ impl BackupLink {
         let (store, record) =
             timeout(UPLOAD_TIMEOUT, open).await.unwrap_or(Err(LinkError::Timeout))?;
         // The fence has the backup's ID, under which the source's URL never changes.
-        let source = record.source.filter(|source| source.id == self.location.id);
+        let source = record.source.clone().filter(|source| source.id == self.location.id);
         let source = source.ok_or(LinkError::Closed)?;
         let is_source = is_source_store(&self.env, &self.source_store, connector, &source).await;
         let is_source = is_source.map_err(LinkError::UnknownSource)?;
         self.is_foreign.store(!is_source, Relaxed);
-        is_source.then_some(store).ok_or(LinkError::Foreign(source.url))
+        if !is_source {
+            return Err(LinkError::Foreign(source.url));
+        }
+        let own_record = self.own_record.lock();
+        // After a promotion, no entry under this node's key could be found (Z12).
+        if record.ledger_key_fingerprint != own_record.ledger_key_fingerprint {
+            return Err(LinkError::OtherLedgerKey);
+        }
+        let mut required = record.clone();
+        add_erase_settings(&mut required, &own_record);
+        *self.stored_revision.lock() = (required == record).then_some(own_record.revision);
+        Ok(store)
+    }
+
+    async fn store_erase_settings(&self, store: &Store) -> Result<(), LinkError> {
+        let revision = self.own_record.lock().revision;
+        if *self.stored_revision.lock() != Some(revision) {
+            let own_record = self.own_record.lock().clone();
+            let update = update_cluster_record(&self.env, store, |copy| {
+                add_erase_settings(copy, &own_record)
+            });
+            update.await.map_err(LinkError::Settings)?;
+            *self.stored_revision.lock() = Some(own_record.revision);
+        }
+        Ok(())
     }
 
     /// Fails the waiting deletes after each failed attempt. `attempt` learns whether it is a retry.
@@ -253,6 +294,7 @@ impl BackupLink {
         if is_retry {
             self.check_fence(store).await?;
         }
+        self.store_erase_settings(store).await?;
         let key = loop {
             let key = get_journal_key(self.env.next_u64());
             match store.create(&key, bytes.clone(), Priority::Commit).await {

@@ -3,6 +3,7 @@
 mod journal;
 mod link;
 mod reader;
+mod settings;
 mod source;
 
 use std::sync::Arc;
@@ -77,11 +78,12 @@ impl Engine {
             copies.revision = record.revision;
             copies.former_store_count = record.former_stores.len();
             if copies.link.as_ref().map(|(link, _)| &link.location) == record.backup.as_ref() {
+                copies.link.iter().for_each(|(link, _)| link.adopt_record(record));
                 return false;
             }
             copies.link = record.backup.clone().map(|location| {
                 tracing::info!(url = location.url, "deletes now wait for the backup");
-                let link = Arc::new(BackupLink::new(self, location));
+                let link = Arc::new(BackupLink::new(self, location, record));
                 (link.clone(), self.env.spawn(TaskClass::Control, link.run()))
             });
             self.backup.has_backup.store(copies.link.is_some(), SeqCst);

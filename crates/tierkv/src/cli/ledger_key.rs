@@ -4,11 +4,13 @@ use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use tierkv_admin::Admin;
 use tierkv_engine::{read_cluster_record, read_head, update_cluster_record};
-use tierkv_format::Feature;
 use tierkv_format::ledger::LedgerKey;
+use tierkv_format::{ClusterRecord, Feature};
 use tierkv_runtime::Env;
 
+use super::admin::ensure_offline;
 use super::options::StoreOptions;
 use super::print_line;
 
@@ -67,8 +69,24 @@ pub async fn run_ledger_key(args: LedgerKeyArgs) -> Result<()> {
              erasure receipts unusable, so it needs --accept-lost-deletes"
         );
     }
-    update_cluster_record(&env, &store, |record| record.ledger_key_fingerprint = Some(fingerprint))
-        .await?;
+    // A node reads its key at its start, and later entries under the former key could not be found.
+    let needs_stop = record.ledger_key_fingerprint != Some(fingerprint)
+        && record.features.contains(Feature::DeletionLedger);
+    let admin = Admin { env, store, cluster_record: record, ledger_key: None };
+    if needs_stop {
+        ensure_offline(&admin).await.context("a new ledger key needs all nodes stopped")?;
+    }
+    let set_key = |record: &mut ClusterRecord| record.ledger_key_fingerprint = Some(fingerprint);
+    update_cluster_record(&admin.env, &admin.store, set_key).await?;
+    if needs_stop {
+        ensure_offline(&admin).await.context(
+            "the key is changed, but a node has started meanwhile; stop all nodes, start them with \
+             --ledger-key-file, and repeat the erasures since this command began",
+        )?;
+    }
+    if admin.cluster_record.backup.is_some() {
+        print_line("Deletes get INDETERMINATE until `tierkv backup` has started its next pass.")?;
+    }
     print_line(format!(
         "The ledger key has fingerprint {fingerprint:016x}. Start or restart every node with --ledger-key-file."
     ))

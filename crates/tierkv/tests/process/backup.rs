@@ -2,6 +2,7 @@
 
 mod content;
 mod running_nodes;
+mod settings;
 mod sources;
 
 use std::collections::BTreeMap;

@@ -1,6 +1,6 @@
 //! A ledger key that is kept outside the bucket.
 
-use crate::harness::{Cluster, Reply, run_to_error, run_to_success};
+use crate::harness::{Cluster, Reply, WAIT_TIMEOUT, run_to_error, run_to_success};
 
 #[test]
 fn nodes_need_the_clusters_ledger_key_and_a_change_raises_the_floor() {
@@ -35,4 +35,33 @@ fn nodes_need_the_clusters_ledger_key_and_a_change_raises_the_floor() {
     assert_eq!(reply.get_error_code(), Some("LOSTDELETES"));
     let reply = client.run_command(&["IMPORT", "new", "0", "ACCEPTLOST", "STRING", "value"]);
     assert_eq!(reply, Reply::Integer(-1));
+}
+
+#[test]
+fn ledger_key_is_not_replaced_beside_a_running_node() {
+    let cluster = Cluster::start(1, 1, "");
+    let path = cluster.get_cache_directory(9).with_extension("key");
+    std::fs::write(&path, "a".repeat(64)).unwrap();
+    let record = cluster.store.read_object("cluster");
+    let mut command = cluster.store.create_command(&[
+        "ledger-key",
+        "--accept-lost-deletes",
+        "--end-erase-blocks",
+    ]);
+    let error = run_to_error(command.arg("--ledger-key-file").arg(path));
+    assert!(error.contains("needs all nodes stopped"), "{error}");
+    assert!(cluster.store.read_object("cluster") == record);
+}
+
+/// The command of release 0.3.0 changes the key beside running nodes.
+#[test]
+fn node_stops_once_the_record_has_another_ledger_key() {
+    let mut cluster = Cluster::start(1, 1, "");
+    let bytes = cluster.store.read_object("cluster").unwrap();
+    let mut record = tierkv_format::ClusterRecord::from_bytes(&bytes).unwrap();
+    (record.revision, record.ledger_key_fingerprint) = (record.revision + 1, Some(1));
+    cluster.store.write_object("cluster", record.to_bytes());
+    let status = cluster.nodes[0].take().unwrap().wait_for_exit(WAIT_TIMEOUT);
+    assert!(status.is_some_and(|status| !status.success()));
+    assert!(cluster.read_log(0).contains("ledger_key_file is required"));
 }

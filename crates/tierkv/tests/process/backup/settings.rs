@@ -1,0 +1,54 @@
+//! The ledger key and the erase settings reach the backup before a delete that they protect (Z12).
+
+use super::content::start_with_backup;
+use super::*;
+
+#[test]
+fn erasure_under_a_new_ledger_key_is_acknowledged_only_once_the_backup_has_that_key() {
+    let (mut cluster, target, _) = start_with_backup("");
+    cluster.stop_node(0);
+    let path = cluster.get_cache_directory(9).with_extension("key");
+    std::fs::write(&path, "a".repeat(64)).unwrap();
+    let key_flag = format!("--ledger-key-file={}", path.display());
+    let arguments = ["ledger-key", &key_flag, "--accept-lost-deletes", "--end-erase-blocks"];
+    run_to_success(&mut cluster.store.create_command(&arguments));
+    cluster.flags += &format!(" {key_flag}");
+    cluster.start_all_nodes();
+    let mut client = cluster.create_client();
+    client.retried_codes.clear();
+    assert_eq!(client.run_command(&["ERASE", "other"]).get_error_code(), Some("INDETERMINATE"));
+
+    // The pass copies the record, but no namespace.
+    target.set_faults(
+        json!([{"fault": "unavailable", "methods": ["PUT"], "key_contains": "n00000/"}]),
+    );
+    let log_path = cluster.get_cache_directory(9).with_extension("log");
+    let pass = Process::spawn_logged(create_backup_command(&cluster, &target), &log_path).unwrap();
+    wait_until("ERASE succeeds", || {
+        client.run_command(&["ERASE", "key"]).get_error_code().is_none()
+    });
+    drop(pass);
+    cluster.kill_all_nodes();
+    target.set_faults(json!([]));
+    promote(&target);
+    let promoted = Cluster::start_on_store(target, 1, cluster.flags.clone());
+    let mut client = promoted.create_client();
+    assert_eq!(client.run_command(&["SET", "key", "1"]).get_error_code(), Some("ERASED"));
+}
+
+#[test]
+fn promotion_keeps_the_erase_settings_of_each_acknowledged_delete() {
+    let (cluster, target, mut client) = start_with_backup("--erase-block 0s");
+    let arguments = ["configure", "--erase-block", "forever", "--erase-prefixes", "card:"];
+    run_to_success(&mut cluster.store.create_command(&arguments));
+    erase_key(&mut client, "key");
+    let (_promoted, mut client) = start_promoted_cluster(target);
+    run_checked(&mut client, "DEL card:1");
+    for key in ["key", "card:1"] {
+        assert_eq!(
+            client.run_command(&["SET", key, "1"]).get_error_code(),
+            Some("ERASED"),
+            "{key}"
+        );
+    }
+}
