@@ -14,6 +14,10 @@ pub const PROGRESS_KEY: &str = "backup/progress";
 /// 16 random hexadecimal digits follow it in the key of each [`Journal`].
 pub const JOURNAL_PREFIX: &str = "backup/journal/";
 
+/// A promotion adds this to each `stream_batch_count`. That keeps the commit sequence above any that a
+/// reused cache directory knows from the source, and marks the namespace as promoted.
+pub const PROMOTION_SEQUENCE_STEP: u64 = 1 << 32;
+
 /// A backup or its source.
 #[derive(Clone, PartialEq, Eq, prost::Message)]
 pub struct BackupLocation {
@@ -159,4 +163,9 @@ impl BackupObject for Journal {
 
 pub fn get_journal_key(random: u64) -> String {
     format!("{JOURNAL_PREFIX}{random:016x}")
+}
+
+/// Returns the key of the journal object whose name follows [`JOURNAL_PREFIX`].
+pub fn parse_journal_name(name: &str) -> Option<String> {
+    u64::from_str_radix(name, 16).ok().map(get_journal_key)
 }

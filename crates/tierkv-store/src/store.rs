@@ -25,6 +25,8 @@ pub struct Store {
     pub(crate) executor: Arc<Executor>,
     pub(crate) merger: Arc<Merger>,
     pub(crate) upload_gate: Arc<UploadGate>,
+    /// See [`Self::with_upload_gate`].
+    pub(crate) gates_single_uploads: bool,
     pub(crate) unresolved_uploads: Arc<UnresolvedUploads>,
     /// See [`Self::hide_fences`].
     pub(crate) hides_fences: bool,
@@ -46,6 +48,7 @@ impl Store {
             merger: Arc::new(Merger::new(executor.clone())),
             executor,
             upload_gate: Arc::default(),
+            gates_single_uploads: false,
             unresolved_uploads: Arc::default(),
             hides_fences: false,
             object_length: 0,

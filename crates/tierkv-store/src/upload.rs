@@ -169,7 +169,7 @@ impl Store {
     ) -> Result<PutReply, StoreError> {
         let is_create = call.is_repeatable;
         let send = |backend: Arc<dyn Backend>, key: String| {
-            let gate = is_create.then(|| self.upload_gate.clone());
+            let gate = (is_create || self.gates_single_uploads).then(|| self.upload_gate.clone());
             let unresolved = is_create.then(|| self.unresolved_uploads.clone());
             let (upload, condition, on_stored) =
                 (upload.clone(), condition.clone(), on_stored.clone());

@@ -36,9 +36,10 @@ impl Store {
         *self.upload_gate.0.lock() = Some(Box::new(is_open));
     }
 
-    /// Returns a handle with a gate of its own. See [`Self::set_upload_gate`].
+    /// Returns a handle with a gate of its own, for which [`Self::put_once`] waits too. See [`Self::set_upload_gate`].
     pub fn with_upload_gate(&self, is_open: impl Fn() -> bool + Send + 'static) -> Self {
-        let store = Self { upload_gate: Arc::default(), ..self.clone() };
+        let store =
+            Self { upload_gate: Arc::default(), gates_single_uploads: true, ..self.clone() };
         store.set_upload_gate(is_open);
         store
     }

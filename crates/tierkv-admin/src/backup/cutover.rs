@@ -29,11 +29,9 @@ fn ensure_no_problems(problems: &[String]) -> Result<()> {
 impl Backup {
     /// Copies the source's published state, and fails if the last pass would. It keeps the journal.
     async fn prepare_last_pass(self: &Arc<Self>, report_progress: impl Fn(usize)) -> Result<()> {
-        let PassStart { journal_keys, record, problems, .. } =
-            retry_step(|| self.start_pass()).await?;
+        let PassStart { journal_keys, problems, .. } = retry_step(|| self.start_pass()).await?;
         ensure_no_problems(&problems)?;
-        let settings = tierkv_engine::ClusterSettings::default().apply_stored(&record.settings);
-        self.copy_namespaces(settings.get_max_upload_delay() / 2, report_progress).await?;
+        self.copy_namespaces(report_progress).await?;
         let reader = &LogReader::for_many_namespaces(&self.source.store, Priority::Warmup);
         let read_head = |namespace| {
             retry_step(move || async move {

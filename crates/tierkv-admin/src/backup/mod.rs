@@ -145,8 +145,7 @@ impl Backup {
         let PassStart { start_ms, journal_keys, record, mut problems } =
             retry_step(|| self.start_pass()).await?;
         let settings = ClusterSettings::default().apply_stored(&record.settings);
-        let lease_duration = settings.get_max_upload_delay() / 2;
-        let namespaces = self.copy_namespaces(lease_duration, report_progress).await?;
+        let namespaces = self.copy_namespaces(report_progress).await?;
         let progress = BackupProgress { backup_id: self.id, start_ms, is_continuous, namespaces };
         problems.extend(self.finish_pass(progress, &journal_keys).await?);
         Ok(PassSummary {
@@ -214,7 +213,6 @@ impl Backup {
     /// A namespace that fails does not stop the others.
     async fn copy_namespaces(
         self: &Arc<Self>,
-        lease_duration: Duration,
         report_progress: impl Fn(usize),
     ) -> Result<Vec<NamespaceProgress>> {
         // The namespaces of one stream share their downloads if they run together.
@@ -228,10 +226,7 @@ impl Backup {
         let start_copy = |(_, namespace): (_, NamespaceId)| {
             let (backup, reader) = (self.clone(), reader.clone());
             let task = async move {
-                (
-                    namespace,
-                    backup.copy_with_retries(namespace, reader, deadline, lease_duration).await,
-                )
+                (namespace, backup.copy_with_retries(namespace, reader, deadline).await)
             };
             self.copy.env.spawn(TaskClass::Background, task)
         };
@@ -260,13 +255,12 @@ impl Backup {
         namespace: NamespaceId,
         mut reader: Arc<LogReader>,
         announcement_deadline: Instant,
-        lease_duration: Duration,
     ) -> Result<NamespaceProgress> {
         let mut state = self.namespaces[usize::from(namespace)].lock().await;
         let mut failure_count = 0;
         loop {
             let stored_count = state.stored.len();
-            let copy = self.copy_namespace(namespace, &mut state, &reader, lease_duration);
+            let copy = self.copy_namespace(namespace, &mut state, &reader);
             let error = match Box::pin(copy).await {
                 Ok(progress) => return Ok(progress),
                 Err(error) => error,

@@ -3,12 +3,11 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
-use tierkv_engine::{LogReader, read_head_with_following_logs};
+use tierkv_engine::{LogReader, read_head, read_head_with_following_logs};
 use tierkv_format::backup::{CopyInfo, NamespaceProgress};
 use tierkv_format::edit::is_lost_edit;
 use tierkv_format::id::list_segment_prefixes;
@@ -22,7 +21,7 @@ use tierkv_store::{ListedName, Priority, Store};
 use tierkv_tree::Tree;
 
 use super::objects::{delete_objects, download_table, store_object, upload_log};
-use super::upload_lease::UploadLease;
+use super::upload_lease::{UploadLease, get_merged_before_ms};
 use super::{Backup, BackupEnded, MAX_COPIED_BYTES, SourceState};
 use crate::lost_edits::{is_newest_version_lost, list_lost_edits};
 use crate::manifests::ManifestPair;
@@ -156,9 +155,8 @@ impl Backup {
         namespace: NamespaceId,
         state: &mut NamespaceState,
         reader: &LogReader,
-        lease_duration: Duration,
     ) -> Result<NamespaceProgress> {
-        let lease = UploadLease::start(&self.copy.env, lease_duration);
+        let lease = UploadLease::start(&self.copy.env);
         let (mut pair, mut source) = self.read_manifests(namespace, reader).await?;
         // A killed process leaves objects that only a listing finds.
         let is_first_resume = state.sequence.is_none() && pair.get_newest().is_some();
@@ -212,11 +210,11 @@ impl Backup {
             self.copy_tables(&store, &tree, &mut copy, state).await?;
             self.check_lost_keys(&tree, reader, &source, state).await.map(|()| named)
         };
-        let named = tokio::select! {
-            biased;
-            named = upload_objects => named?,
-            error = lease.renew_until_error(&self.source.store, &source) => return Err(error),
+        let has_no_later_merge = || async {
+            let head = read_head(&self.source.store, namespace).await?;
+            Ok(get_merged_before_ms(&head.manifest) == get_merged_before_ms(&source))
         };
+        let named = lease.renew_during(upload_objects, has_no_later_merge).await?;
 
         copy.sequence = state.sequence.unwrap_or(0);
         self.copy.write_pair(namespace, copy.clone(), 2, &pair).await?;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use bytes::Bytes;
-use tierkv_format::backup::{BackupObject, JOURNAL_PREFIX, get_journal_key};
+use tierkv_format::backup::{BackupObject, JOURNAL_PREFIX, parse_journal_name};
 use tierkv_format::envelope::Envelope;
 use tierkv_format::segment::LogMetadata;
 use tierkv_format::{
@@ -155,10 +155,8 @@ pub(super) async fn has_namespaces(store: &Store) -> Result<bool, StoreError> {
 
 /// Owners upload meanwhile, so listings need not agree.
 pub(super) async fn list_journal(store: &Store) -> Result<BTreeSet<String>> {
-    let parse_name = |name: &str| {
-        let key = u64::from_str_radix(name, 16).map(get_journal_key);
-        key.map_or(ListedName::Malformed, ListedName::Selected)
-    };
+    let parse_name =
+        |name: &str| parse_journal_name(name).map_or(ListedName::Malformed, ListedName::Selected);
     Ok(store.list_union(JOURNAL_PREFIX, Priority::Compaction, parse_name).await?)
 }
 

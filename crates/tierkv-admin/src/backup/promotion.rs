@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tierkv_engine::{read_logs, update_cluster_record};
 use tierkv_format::backup::{
     BackupFence, BackupLocation, BackupProgress, CopyInfo, FENCE_KEY, JOURNAL_PREFIX,
-    JournalSection, PROGRESS_KEY,
+    JournalSection, PROGRESS_KEY, PROMOTION_SEQUENCE_STEP,
 };
 use tierkv_format::key::is_request;
 use tierkv_format::{ClusterRecord, DroppedPrefix, Manifest, NamespaceId, OwnedKey, Record};
@@ -19,6 +19,7 @@ use super::journal::{SectionChain, Version, create_gap_error, is_beyond_copy, re
 use super::objects::{
     delete_journal, list_journal, read_object, replace_object, retry_step, upload_log,
 };
+use super::upload_lease::UploadLease;
 use crate::Admin;
 use crate::manifests::ManifestPair;
 use crate::owners::run_phase;
@@ -29,8 +30,6 @@ const MAX_JOURNAL_BYTES: u64 = 1 << 30;
 const MAX_LOG_BYTES: usize = 32 << 20;
 /// A paused backup may still upload objects of later epochs of the source, which must count as orphans.
 const EPOCH_STEP: u64 = 1 << 12;
-/// Keeps the commit sequence above any that a reused cache directory knows from the source.
-const SEQUENCE_STEP: u64 = 1 << 32;
 
 #[derive(Clone, Debug, Default)]
 pub struct PromotionSummary {
@@ -258,7 +257,7 @@ impl Admin {
         let mut manifest = Manifest {
             epoch: copy.epoch.max(epoch) + EPOCH_STEP,
             clock_ms: copy.clock_ms.max(changes.clock_ms),
-            stream_batch_count: source_sequence + SEQUENCE_STEP,
+            stream_batch_count: source_sequence + PROMOTION_SEQUENCE_STEP,
             copy: None,
             ..copy.clone()
         };
@@ -296,11 +295,24 @@ impl Admin {
             manifest.tree.cleared_through_batch = Some(manifest.last_batch);
             manifest.last_batch += 1;
         }
-        for records in split_records(&changes.list_records()) {
-            manifest.last_batch += 1;
-            let log = upload_log(&self.env, &self.store, &manifest, records).await?;
-            manifest.logs.push(log);
-        }
-        self.write_pair(copy.namespace as NamespaceId, manifest, 2, pair).await
+        // Once another promotion has finished, the cluster can erase these rows.
+        let (namespace, records) = (copy.namespace as NamespaceId, changes.list_records());
+        let is_unchanged = || async { Ok(self.read_manifest_pair(namespace).await? == *pair) };
+        let lease = UploadLease::start(&self.env);
+        ensure!(
+            records.is_empty() || is_unchanged().await?,
+            "another promotion changed namespace {namespace}"
+        );
+        let store = lease.limit_uploads(&self.store);
+        let upload_logs = async {
+            for records in split_records(&records) {
+                manifest.last_batch += 1;
+                let log = upload_log(&self.env, &store, &manifest, records).await?;
+                manifest.logs.push(log);
+            }
+            Ok(())
+        };
+        lease.renew_during(upload_logs, is_unchanged).await?;
+        self.write_pair(namespace, manifest, 2, pair).await
     }
 }

@@ -1,21 +1,28 @@
 //! Copies damaged table objects back from the backup. They are immutable, so any intact copy is right.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail, ensure};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use tierkv_engine::read_head;
 use tierkv_format::{NamespaceId, ObjectInfo, SegmentKind};
+use tierkv_store::StoreError;
 use tierkv_tree::Tree;
 
 use super::objects::{download_table, read_condition, retry_step};
+use super::upload_lease::{UploadLease, get_merged_before_ms};
 use crate::{Admin, Finding, ObjectKind, Problem};
 
-const MAX_ROUND_COUNT: usize = 4;
+const MAX_ROUND_COUNT: usize = 8;
+const CONCURRENT_READ_COUNT: usize = 32;
 
 #[derive(Debug, Default)]
 pub struct BackupRepairSummary {
-    /// The damaged objects that the backup has.
+    /// The number of damaged objects that the backup has intact.
     pub object_count: usize,
+    /// Their keys. A later round finds recorded damage again.
+    objects: BTreeSet<String>,
     pub other_findings: Vec<Finding>,
 }
 
@@ -31,17 +38,74 @@ impl Admin {
         Ok(tree.list_read_objects().map(get_entry).collect())
     }
 
+    /// Returns the time of the last erasure merge in each intact manifest of `namespace`.
+    async fn read_merge_times(&self, namespace: NamespaceId) -> Result<Vec<u64>> {
+        let pair = self.read_manifest_pair(namespace).await?;
+        Ok(pair.list_intact().into_iter().map(|each| get_merged_before_ms(each)).collect())
+    }
+
+    /// Returns false, and uploads nothing, unless `namespace` still has the `merge_times` from before
+    /// its verification: an erasure may have deleted the object since (Z7).
     /// Rot leaves an object's ETag and CRC unchanged, so only a download proves the result.
     async fn restore_table(
         &self,
-        copy: &Self,
+        (key, bytes): (&str, &Bytes),
         namespace: NamespaceId,
         object: ObjectInfo,
-    ) -> Result<()> {
-        let (key, bytes) = download_table(&copy.store, namespace, object).await?;
-        let condition = read_condition(&self.store, &key).await?;
-        self.store.put_once(&key, bytes, condition).await;
-        download_table(&self.store, namespace, object).await.map(drop)
+        merge_times: &[u64],
+    ) -> Result<bool> {
+        let is_needed = || async { Ok(self.read_merge_times(namespace).await? == merge_times) };
+        let lease = UploadLease::start(&self.env);
+        if !is_needed().await? {
+            return Ok(false);
+        }
+        let store = lease.limit_uploads(&self.store);
+        let upload = async {
+            store.put_once(key, bytes.clone(), read_condition(&store, key).await?).await;
+            Ok(())
+        };
+        lease.renew_during(upload, is_needed).await?;
+        download_table(&self.store, namespace, object).await.map(|_| true)
+    }
+
+    /// Treats the `findings` of one namespace. Returns whether it needs another verification, which
+    /// repeats those that are left. Without `merge_times`, it only checks the objects of `copy`.
+    async fn repair_tables(
+        &self,
+        copy: &Self,
+        findings: &[Finding],
+        merge_times: Option<&[u64]>,
+        summary: &mut BackupRepairSummary,
+    ) -> Result<bool> {
+        let namespace = findings[0].namespace;
+        let tables = retry_step(|| copy.list_tables(namespace)).await?;
+        let (mut other_findings, mut is_repeated) = (Vec::new(), false);
+        for finding in findings {
+            let Some(object) = tables.get(&finding.object).copied() else {
+                other_findings.push(finding.clone());
+                continue;
+            };
+            let (key, bytes) =
+                match retry_step(|| download_table(&copy.store, namespace, object)).await {
+                    Err(error) if !error.is::<StoreError>() => {
+                        other_findings.push(finding.clone());
+                        continue;
+                    }
+                    result => result?,
+                };
+            if let Some(merge_times) = merge_times {
+                let restore = || self.restore_table((&key, &bytes), namespace, object, merge_times);
+                if !retry_step(restore).await? {
+                    return Ok(true);
+                }
+                // A lost run index hides the damage of its segments from `verify`.
+                is_repeated |=
+                    finding.kind == ObjectKind::RunIndex && finding.problem != Problem::Recorded;
+            }
+            summary.object_count += usize::from(summary.objects.insert(key));
+        }
+        summary.other_findings.extend(other_findings.into_iter().filter(|_| !is_repeated));
+        Ok(is_repeated)
     }
 
     /// Verifies `namespaces`, or all if it is empty. Nodes may run meanwhile: an object that they have
@@ -56,36 +120,30 @@ impl Admin {
             copy.cluster_record.is_same_cluster(&self.cluster_record),
             "the backup's bucket holds another cluster"
         );
-        let (mut summary, mut namespaces) = (BackupRepairSummary::default(), namespaces.to_vec());
+        let mut summary = BackupRepairSummary::default();
+        let mut namespaces = self.select_namespaces(namespaces)?;
         for _ in 0..MAX_ROUND_COUNT {
+            let read = |namespace: NamespaceId| async move {
+                anyhow::Ok((namespace, self.read_merge_times(namespace).await?))
+            };
+            let reads = stream::iter(namespaces.iter().copied().filter(|_| is_applied).map(read));
+            let merge_times: BTreeMap<_, _> =
+                reads.buffered(CONCURRENT_READ_COUNT).try_collect().await?;
             let findings = self.verify(&namespaces).await?.findings;
             namespaces.clear();
             for findings in findings.chunk_by(|left, right| left.namespace == right.namespace) {
                 let namespace = findings[0].namespace;
-                let tables = retry_step(|| copy.list_tables(namespace)).await?;
-                let is_index = |finding: &Finding| {
-                    finding.kind == ObjectKind::RunIndex
-                        && finding.problem != Problem::Recorded
-                        && tables.contains_key(&finding.object)
-                };
-                // A lost run index hides the damage of its segments from `verify`.
-                let is_repeated = is_applied && findings.iter().any(is_index);
+                let merge_times = merge_times.get(&namespace).map(Vec::as_slice);
+                let is_repeated =
+                    self.repair_tables(copy, findings, merge_times, &mut summary).await?;
                 namespaces.extend(is_repeated.then_some(namespace));
-                for finding in findings.iter().filter(|finding| !is_repeated || is_index(finding)) {
-                    let Some(object) = tables.get(&finding.object) else {
-                        summary.other_findings.push(finding.clone());
-                        continue;
-                    };
-                    if is_applied {
-                        retry_step(|| self.restore_table(copy, namespace, *object)).await?;
-                    }
-                    summary.object_count += 1;
-                }
             }
             if namespaces.is_empty() {
                 return Ok(summary);
             }
         }
-        bail!("run indexes were damaged again in each of {MAX_ROUND_COUNT} rounds")
+        bail!(
+            "an erasure or a damaged run index interrupted each of {MAX_ROUND_COUNT} rounds; repeat the command"
+        )
     }
 }

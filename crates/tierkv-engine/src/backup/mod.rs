@@ -1,6 +1,7 @@
 //! The source's side of a backup: its deletes and its erasure wait for the second bucket (Z1, Z4, Z5, Z7).
 
 mod journal;
+mod late_uploads;
 mod link;
 mod reader;
 mod settings;
@@ -12,12 +13,14 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 pub(crate) use journal::{JournalEntry, JournalWait};
+pub use late_uploads::TOOL_UPLOAD_LEASE;
 pub(crate) use link::BackupLink;
 pub use source::{BackupConnector, find_cluster_record, is_source_store, read_unless_absent};
 use tierkv_format::{ClusterRecord, Manifest};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_runtime::{Task, TaskClass};
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use crate::engine::Engine;
 use crate::error::EngineError;
@@ -30,6 +33,8 @@ struct Copies {
     revision: u64,
     link: Option<(Arc<BackupLink>, Task<()>)>,
     former_store_count: usize,
+    /// When `former_store_count` last fell.
+    forget_time: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -76,6 +81,9 @@ impl Engine {
                 return false;
             }
             copies.revision = record.revision;
+            if record.former_stores.len() < copies.former_store_count {
+                copies.forget_time = Some(Instant::now());
+            }
             copies.former_store_count = record.former_stores.len();
             if copies.link.as_ref().map(|(link, _)| &link.location) == record.backup.as_ref() {
                 copies.link.iter().for_each(|(link, _)| link.adopt_record(record));
@@ -144,11 +152,15 @@ impl Namespace {
             {
                 return;
             }
-            record_probe("engine.erasure_waits_for_backup");
-            let get_delay = |settings: &ClusterSettings| {
-                settings.get_erasure_check_interval().min(Duration::from_secs(5))
-            };
-            self.engine.sleep_by_settings(get_delay).await;
+            self.sleep_until_backup_check().await;
         }
+    }
+
+    async fn sleep_until_backup_check(&self) {
+        record_probe("engine.erasure_waits_for_backup");
+        let get_delay = |settings: &ClusterSettings| {
+            settings.get_erasure_check_interval().min(Duration::from_secs(5))
+        };
+        self.engine.sleep_by_settings(get_delay).await;
     }
 }

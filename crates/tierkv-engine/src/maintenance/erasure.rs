@@ -200,11 +200,14 @@ impl Namespace {
                     && self.engine.fence_late_uploads(self.id).await.is_ok()
                     && purger.purge_peers(self.id).await
                 {
+                    self.wait_for_journal_uploads().await;
+                    let start_time = tokio::time::Instant::now();
                     // Every former owner is fenced now, because it has purged its caches. An upload
                     // that it had already sent can still apply.
                     self.engine
                         .sleep_by_settings(ClusterSettings::get_erasure_confirmation_delay)
                         .await;
+                    self.wait_for_tool_uploads(start_time).await;
                     self.delete_unnamed_objects(&streams).await;
                     self.wait_for_backup_erasure(confirmed_ms).await;
                     record_probe("engine.erasure_completed");
@@ -238,6 +241,7 @@ impl Namespace {
         let collections = streams.iter().map(|stream| self.engine.collect_stream(*stream));
         let collections = futures::future::join_all(Vec::from_iter(collections));
         futures::future::join(self.delete_orphans(), collections).await;
+        self.retry_until_done("erasure", || self.delete_late_journal()).await;
     }
 
     async fn delete_orphans(&self) {

@@ -163,7 +163,22 @@ fn promotion_after_the_loss_of_the_first_bucket_keeps_every_delete() {
 
 #[test]
 fn backup_that_was_paused_during_an_erasure_uploads_no_erased_data() {
-    let (cluster, target) = (Cluster::start(1, 1, ERASURE_FLAGS), start_backup_store());
+    erase_beside_a_paused_backup(ERASURE_FLAGS, |_| ());
+}
+
+#[test]
+fn backup_that_was_paused_while_the_deadline_fell_uploads_no_erased_data() {
+    erase_beside_a_paused_backup("--late-upload-window 0s", |cluster| {
+        run_to_success(&mut cluster.store.create_command(&[
+            "configure",
+            "--erasure-deadline",
+            "8s",
+        ]));
+    });
+}
+
+fn erase_beside_a_paused_backup(flags: &str, during_pause: impl Fn(&Cluster)) {
+    let (cluster, target) = (Cluster::start(1, 1, flags), start_backup_store());
     let mut client = cluster.create_client();
     run_to_success(&mut create_backup_command(&cluster, &target));
     let start_backup = |flags: &[&str], index| {
@@ -182,6 +197,7 @@ fn backup_that_was_paused_during_an_erasure_uploads_no_erased_data() {
     paused_backup.send_signal(Signal::STOP);
     target.set_faults(json!([]));
 
+    during_pause(&cluster);
     let follower = start_backup(&["--follow"], 9);
     let receipt = erase_key(&mut client, "key");
     wait_until("the erasure is complete", || check_erasure(&mut client, "key", &receipt));

@@ -1,5 +1,7 @@
 //! Backup and promotion under random faults, and beside ingests, restores, FLUSHALL, erasure and damage.
 
+mod late_uploads;
+
 use std::sync::Arc;
 
 use futures::future::join;
