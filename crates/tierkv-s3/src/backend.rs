@@ -47,7 +47,7 @@ impl S3Backend {
 
     /// Returns `None` for Amazon S3.
     pub fn get_endpoint(&self) -> Option<String> {
-        self.config.endpoint.as_ref().map(|uri| uri.to_string().trim_end_matches('/').into())
+        self.config.get_endpoint()
     }
 
     pub(crate) fn record_versioning(&self) {

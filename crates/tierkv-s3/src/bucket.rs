@@ -44,13 +44,7 @@ pub async fn check_store(env: &Env, backend: &Arc<S3Backend>) -> Result<StoreRep
         "Suspended" => return refuse("versioning suspended, which keeps earlier versions"),
         _ => {}
     }
-    let rule = backend.find_harmful_lifecycle_rule().await;
-    if let Some(rule) = convert_denial(rule, "check lifecycle rules", &mut warnings)? {
-        return Err(SetupError::HarmfulLifecycleRule {
-            bucket: backend.config.bucket.clone(),
-            rule,
-        });
-    }
+    warnings.extend(backend.check_lifecycle_rules().await?);
     let upload_proof =
         Store::new(env.clone(), backend.clone(), StoreConfig::default()).probe_backend().await?;
     if backend.is_versioned() {
@@ -96,6 +90,17 @@ fn is_namespace_object(key: &str) -> bool {
 }
 
 impl S3Backend {
+    /// Fails if a rule expires or archives objects. Returns a warning if the store denies the check.
+    pub async fn check_lifecycle_rules(&self) -> Result<Vec<String>, SetupError> {
+        let (rule, mut warnings) = (self.find_harmful_lifecycle_rule().await, Vec::new());
+        match convert_denial(rule, "check lifecycle rules", &mut warnings)? {
+            Some(rule) => {
+                Err(SetupError::HarmfulLifecycleRule { bucket: self.config.bucket.clone(), rule })
+            }
+            None => Ok(warnings),
+        }
+    }
+
     /// Aborts the incomplete multipart uploads of namespace objects, and returns their number.
     /// tierkv starts none, but a tool that copied a bucket may have left some, which hold user data.
     pub async fn abort_incomplete_uploads(&self) -> Result<usize, BackendError> {

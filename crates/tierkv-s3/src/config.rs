@@ -58,6 +58,11 @@ impl S3Config {
         Self { credentials: CredentialSource::Static(credentials), ..self }
     }
 
+    /// Returns `None` for Amazon S3.
+    pub fn get_endpoint(&self) -> Option<String> {
+        self.endpoint.as_ref().map(|uri| uri.to_string().trim_end_matches('/').into())
+    }
+
     /// Returns the URL of the bucket, with no trailing slash.
     pub(crate) fn format_bucket_url(&self, region: &str) -> String {
         let bucket = &self.bucket;

@@ -172,7 +172,9 @@ pub async fn run_backup(args: BackupArgs) -> Result<()> {
     if args.forget.is_some() {
         return forget_copy(&admin, &args, &target).await;
     }
-    let backend = args.location.locate_copy(&target).connect_backend().await?;
+    let target_options = args.location.locate_copy(&target);
+    args.location.warn_if_kms_key_is_unused(&target_options);
+    let backend = target_options.connect_backend().await?;
     for warning in check_store(&env, &backend).await.context("the backup's bucket")?.warnings {
         eprintln!("warning: {warning}");
     }
@@ -182,14 +184,15 @@ pub async fn run_backup(args: BackupArgs) -> Result<()> {
         region: Some(source_backend.get_region().into()),
         accepts_new_endpoint: args.accept_new_endpoint,
     };
-    let copy = admin.register_backup(create_store(&env, backend), source, target.clone()).await?;
+    let copy =
+        admin.register_backup(create_store(&env, backend.clone()), source, target.clone()).await?;
     let is_source_stopped = ensure_offline(&admin).await.is_ok();
     let progress = Progress::new("Copying", admin.cluster_record.namespace_count.into());
     let backup = Backup::new(admin, copy, is_source_stopped);
     if args.follow {
         let mut signals = StopSignals::install()?;
         tokio::select! {
-            result = follow_source(&backup, progress) => result?,
+            result = follow_source(&backup, &backend, progress) => result?,
             () = signals.wait() => {}
         }
     } else {
@@ -205,13 +208,22 @@ pub async fn run_backup(args: BackupArgs) -> Result<()> {
     ))
 }
 
-/// Only the first pass shows `progress`.
-async fn follow_source(backup: &Arc<Backup>, progress: Progress) -> Result<()> {
+/// Only the first pass shows `progress`. `backend` is the backup's bucket.
+async fn follow_source(
+    backup: &Arc<Backup>,
+    backend: &S3Backend,
+    progress: Progress,
+) -> Result<()> {
     let mut progress = Some(progress);
     loop {
         let (start_time, progress) = (Instant::now(), progress.take());
         let report = move |count| progress.iter().for_each(|each| each.set_position(count as u64));
-        match backup.run_pass(true, report).await {
+        // A pass does not read the copied objects again, so it cannot notice that a rule removes them.
+        let pass = async {
+            backend.check_lifecycle_rules().await.context("the backup's bucket")?;
+            backup.run_pass(true, report).await
+        };
+        match pass.await {
             Ok(summary) => {
                 summary.problems.iter().for_each(|problem| eprintln!("warning: {problem}"));
                 // A closed output must not stop the backup.

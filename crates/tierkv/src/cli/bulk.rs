@@ -164,6 +164,7 @@ pub async fn run_export(args: ExportArgs) -> Result<()> {
         Some(url) => {
             let location =
                 args.location.locate_other_store(url, args.output_endpoint, args.output_region);
+            args.location.warn_if_kms_key_is_unused(&location);
             ExportOutput::Bucket(location.open_store(&env).await.context("--output")?)
         }
         None => ExportOutput::Directory(args.output),

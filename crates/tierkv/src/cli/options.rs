@@ -55,7 +55,7 @@ pub struct StoreOptions {
     /// Region of the bucket [default: AWS_REGION]
     #[arg(long)]
     pub region: Option<String>,
-    /// Encrypt uploads with this SSE-KMS key [default: the bucket's encryption]
+    /// Encrypt uploads with this SSE-KMS key, except to a backup or export in another region or on another server [default: the bucket's encryption]
     #[arg(long, help_heading = "Security", value_name = "KEY")]
     pub kms_key_id: Option<String>,
 }
@@ -75,13 +75,30 @@ impl StoreOptions {
         endpoint: Option<String>,
         region: Option<String>,
     ) -> Self {
+        // A KMS key belongs to one server and region.
+        let own_region = self.region.clone().or_else(|| std::env::var("AWS_REGION").ok());
+        let resolve_endpoint = |endpoint: &Option<String>| {
+            S3Config::new(url, endpoint.as_deref()).ok().map(|config| config.get_endpoint())
+        };
+        let has_same_key = (region.is_none() || region == own_region)
+            && (endpoint.is_none()
+                || resolve_endpoint(&endpoint) == resolve_endpoint(&self.endpoint));
         Self {
             config: None,
             store: url.into(),
-            // A KMS key belongs to one region.
-            kms_key_id: self.kms_key_id.clone().filter(|_| endpoint.is_none() && region.is_none()),
+            kms_key_id: self.kms_key_id.clone().filter(|_| has_same_key),
             endpoint: endpoint.or_else(|| self.endpoint.clone()),
             region: region.or_else(|| self.region.clone()),
+        }
+    }
+
+    /// `other` is a result of [`Self::locate_other_store`] to which the command uploads.
+    pub fn warn_if_kms_key_is_unused(&self, other: &Self) {
+        if self.kms_key_id != other.kms_key_id {
+            eprintln!(
+                "warning: {} is in another region or on another server, so it uses its bucket's default encryption instead of kms_key_id",
+                other.store
+            );
         }
     }
 
@@ -345,4 +362,35 @@ pub struct ServeOptions {
     #[arg(long, help_heading = "Logging", value_name = "DURATION", value_parser = parse_duration)]
     #[arg(default_value = format_duration(ServerConfig::default().slowlog_threshold.get()))]
     pub slowlog_threshold: Duration,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn second_bucket_keeps_the_kms_key_only_on_the_same_server_and_region() {
+        let (endpoint, region) = (Some("http://127.0.0.1:1"), Some("eu-west-1"));
+        let options = StoreOptions {
+            store: "s3://first".into(),
+            endpoint: endpoint.map(String::from),
+            region: region.map(String::from),
+            kms_key_id: Some("alias/key".into()),
+            config: None,
+        };
+        for (endpoint, region, is_key_expected) in [
+            (None, None, true),
+            (endpoint, region, true),
+            (Some("http://127.0.0.1:1/"), None, true),
+            (None, Some("eu-north-1"), false),
+            (Some("http://127.0.0.1:2"), region, false),
+        ] {
+            let other = options.locate_other_store(
+                "s3://second",
+                endpoint.map(String::from),
+                region.map(String::from),
+            );
+            assert_eq!(other.kms_key_id.is_some(), is_key_expected, "{endpoint:?} {region:?}");
+        }
+    }
 }

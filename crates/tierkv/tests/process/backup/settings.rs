@@ -52,3 +52,22 @@ fn promotion_keeps_the_erase_settings_of_each_acknowledged_delete() {
         );
     }
 }
+
+#[test]
+fn each_pass_checks_the_lifecycle_rules_of_the_backup() {
+    let (cluster, target, _) = start_with_backup(ERASURE_FLAGS);
+    let mut command = create_backup_command(&cluster, &target);
+    command.arg("--follow");
+    let log_path = cluster.get_cache_directory(9).with_extension("log");
+    let progress = target.read_object("backup/progress");
+    let _follower = Process::spawn_logged(command, &log_path).unwrap();
+    wait_until("a pass has ended", || target.read_object("backup/progress") != progress);
+    let document = "<LifecycleConfiguration><Rule><ID>cleanup</ID><Status>Enabled</Status>\
+        <Expiration><Days>30</Days></Expiration></Rule></LifecycleConfiguration>";
+    let request = ureq::put(format!("{}/bucket?lifecycle", target.launcher.endpoint));
+    request.config().proxy(None).build().send(document).unwrap();
+    wait_until("a pass fails", || {
+        let log = std::fs::read_to_string(&log_path).unwrap();
+        log.lines().any(|line| line.contains("the pass failed") && line.contains("lifecycle rule"))
+    });
+}
