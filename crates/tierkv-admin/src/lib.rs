@@ -37,7 +37,7 @@ use tierkv_tree::{TreeConfig, TreeContext};
 
 pub use backup::{
     Backup, BackupEnded, BackupRepairSummary, BackupSource, DestructionEvidence, ForgetOutcome,
-    PassSummary, PromotionSummary,
+    PassSummary, PromotionOptions, PromotionSummary,
 };
 pub use cluster_record::store_record_copies;
 pub use finding::{Finding, ObjectKind, Problem};

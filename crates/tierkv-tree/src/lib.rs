@@ -56,7 +56,7 @@ pub use context::{SegmentAllocator, TreeConfig, TreeContext};
 pub use edit::TreeEdit;
 pub use error::{EditConflict, ReadError};
 pub use expiry_entries::{LedgerContext, insert_entries, list_expiry_entries};
-pub use ingest::{DeletedData, IngestVerifier, VerifiedRun, VerifyError};
+pub use ingest::{DeletedData, IngestVerifier, MAX_COMMITTED_JOB_COUNT, VerifiedRun, VerifyError};
 pub use ledger_scan::LedgerPage;
 pub use log_checks::LogChecks;
 pub use lookup::StartedLookup;

@@ -78,7 +78,7 @@ pub async fn open_backup(world: &World) -> Result<Admin> {
 }
 
 pub async fn promote_backup(world: &World) -> Result<()> {
-    open_backup(world).await?.promote_backup(false, |_, _| ()).await.map(drop)
+    open_backup(world).await?.promote_backup(Default::default(), |_, _| ()).await.map(drop)
 }
 
 /// A cluster of one node on the promoted backup.

@@ -143,7 +143,7 @@ impl JournalComparison {
         if let Some((key, namespace)) = &self.later_object {
             bail!(
                 "{key} has deletes that the cluster's namespace {namespace} lacks; after a crash, \
-                 start the nodes, and after a rollback, promote the backup"
+                 start the nodes; after a rollback, promote the backup, or delete that object and repeat the deletes"
             );
         }
         Ok(())

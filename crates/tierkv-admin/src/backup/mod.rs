@@ -15,8 +15,8 @@ mod scripts;
 mod upload_lease;
 
 use std::collections::BTreeSet;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -26,10 +26,10 @@ use futures::{StreamExt, stream};
 use journal::JournalComparison;
 use namespace::{NamespaceState, NotAnnounced};
 use objects::{delete_objects, list_journal, read_object, replace_object, retry_step};
-pub use promotion::PromotionSummary;
+pub use promotion::{PromotionOptions, PromotionSummary};
 pub use registration::BackupSource;
 pub use repair::BackupRepairSummary;
-use tierkv_engine::{ClusterSettings, LogReader, update_cluster_record};
+use tierkv_engine::{ClusterSettings, LogReader};
 use tierkv_format::backup::{
     BackupFence, BackupProgress, FENCE_KEY, NamespaceProgress, PROGRESS_KEY,
 };
@@ -46,6 +46,8 @@ use crate::cluster_record::recover_record;
 
 const MAX_PASS_INTERVAL: Duration = Duration::from_secs(20);
 const CONCURRENT_NAMESPACE_COUNT: usize = 48;
+/// Each pass lists this many namespaces of the backup in turn, to find lost objects.
+const LISTED_NAMESPACE_COUNT: usize = 4;
 /// The memory of the table objects that are being copied.
 const MAX_COPIED_BYTES: u64 = 1 << 30;
 /// A node of a large cluster reads the cluster record less often than once a minute.
@@ -110,6 +112,7 @@ pub struct Backup {
     proven_scripts: Mutex<BTreeSet<String>>,
     copy_permits: Semaphore,
     copied_bytes: AtomicU64,
+    next_listed_index: AtomicUsize,
 }
 
 impl Backup {
@@ -132,6 +135,7 @@ impl Backup {
             proven_scripts: Mutex::default(),
             copy_permits: Semaphore::new(MAX_COPIED_BYTES as usize),
             copied_bytes: AtomicU64::default(),
+            next_listed_index: AtomicUsize::default(),
         })
     }
 
@@ -163,40 +167,10 @@ impl Backup {
         let journal_keys = list_journal(store).await?;
         let script_keys = scripts::list_scripts(store).await?;
         self.check_fence().await?;
-        let record = self.copy_record().await?;
+        let record = self.source.copy_record(&self.copy.store, self.id).await?;
         self.registered_revision.get_or_init(|| record.revision);
         let problems = self.copy_scripts(&script_keys).await?;
         Ok(PassStart { start_ms, journal_keys, record, problems })
-    }
-
-    /// Gives the backup the source's record, and returns that. It reads the backup's first, so that
-    /// it never replaces a later ledger key or later settings (Z12).
-    async fn copy_record(&self) -> Result<ClusterRecord> {
-        let former_revision = recover_record(&self.copy.store).await?.revision;
-        let record = recover_record(&self.source.store).await?;
-        if record.backup.as_ref().is_none_or(|backup| backup.id != self.id) {
-            bail!(BackupEnded("the cluster has forgotten this backup".into()));
-        }
-        let create_expected = |copy: &ClusterRecord| {
-            let source = copy.source.clone().filter(|source| source.id == self.id)?;
-            Some(ClusterRecord {
-                revision: copy.revision,
-                earlier_revisions: copy.earlier_revisions.clone(),
-                features: copy.features.union(record.features),
-                ..registration::create_copy_record(&record, source)
-            })
-        };
-        let replace = |copy: &mut ClusterRecord| {
-            if let Some(expected) =
-                create_expected(copy).filter(|_| copy.revision == former_revision)
-            {
-                *copy = expected;
-            }
-        };
-        let stored = update_cluster_record(&self.copy.env, &self.copy.store, replace).await?;
-        let expected = create_expected(&stored).ok_or_else(BackupEnded::for_promotion)?;
-        ensure!(stored == expected, "another process changed the backup's cluster record");
-        Ok(record)
     }
 
     async fn check_fence(&self) -> Result<()> {
@@ -217,6 +191,10 @@ impl Backup {
     ) -> Result<Vec<NamespaceProgress>> {
         // The namespaces of one stream share their downloads if they run together.
         let mut order = Vec::new();
+        let first_listed = self.next_listed_index.fetch_add(LISTED_NAMESPACE_COUNT, Relaxed);
+        for index in first_listed..first_listed + LISTED_NAMESPACE_COUNT {
+            self.namespaces[index % self.namespaces.len()].lock().await.is_listing_due = true;
+        }
         for (namespace, state) in (0..).zip(&self.namespaces) {
             order.push((state.lock().await.stream, namespace));
         }

@@ -18,11 +18,12 @@ use tierkv_format::{
 use tierkv_runtime::TaskClass;
 use tierkv_runtime::instrument::is_bug_planted;
 use tierkv_store::{ListedName, Priority, Store};
-use tierkv_tree::Tree;
+use tierkv_tree::{MAX_COMMITTED_JOB_COUNT, Tree};
 
 use super::objects::{delete_objects, download_table, store_object, upload_log};
 use super::upload_lease::{UploadLease, get_merged_before_ms};
 use super::{Backup, BackupEnded, MAX_COPIED_BYTES, SourceState};
+use crate::Admin;
 use crate::lost_edits::{is_newest_version_lost, list_lost_edits};
 use crate::manifests::ManifestPair;
 
@@ -54,6 +55,8 @@ pub(super) struct NamespaceState {
     is_unfinished: bool,
     /// The keys of the lost edits in copied tables, until each has a later version.
     lost_keys: BTreeSet<OwnedKey>,
+    /// The next attempt checks that the objects of `stored` still exist.
+    pub is_listing_due: bool,
     pub stream: Option<StreamId>,
     /// The copy of the last attempt, without its log.
     pub copied: Manifest,
@@ -85,9 +88,51 @@ fn create_copy(source: &Manifest) -> Manifest {
     }
 }
 
+/// Returns whether `source` has the last batch and the last ingest of `copy`. An ingest adds no batch.
+fn includes_copy(source: &Manifest, copy: &Manifest) -> bool {
+    let [own, other] = [copy, source].map(|each| each.find_branch_id(copy.last_batch));
+    let (copied_jobs, jobs) = (&copy.tree.committed_job_ids, &source.tree.committed_job_ids);
+    let has_replaced_jobs = jobs.len() == MAX_COMMITTED_JOB_COUNT
+        && copied_jobs.iter().all(|id| !jobs.contains(id))
+        && copy.copy.is_none_or(|info| info.source_sequence < source.get_commit_sequence());
+    source.last_batch >= copy.last_batch
+        && (own == other || own == 0 || other == 0)
+        && (copied_jobs.first().is_none_or(|id| jobs.contains(id))
+            || has_replaced_jobs
+            || is_bug_planted("backup_ignores_lost_ingest"))
+}
+
 fn get_unconfirmed_ms(manifest: &Manifest) -> Option<u64> {
     let cleaned_before_ms = manifest.erasure_progress?.cleaned_before_ms;
     (cleaned_before_ms > manifest.erased_before_ms).then_some(cleaned_before_ms)
+}
+
+impl Admin {
+    /// Returns the keys of those of `objects` that one listing of `namespace` omits.
+    async fn list_unlisted_keys(
+        &self,
+        namespace: NamespaceId,
+        objects: &ObjectSet,
+    ) -> Result<Vec<String>> {
+        let listed = BTreeSet::from_iter(self.list_segment_keys(namespace).await?);
+        let keys = objects.iter().map(|(kind, id)| id.get_object_key(namespace, *kind));
+        Ok(keys.filter(|key| !listed.contains(key)).collect())
+    }
+
+    /// Fails unless a listing of this backup shows every object with data that `copy` names.
+    pub(super) async fn check_copied_objects(&self, copy: &Manifest) -> Result<()> {
+        let namespace = copy.namespace as NamespaceId;
+        let manifest = TreeManifest { heat_summaries: Vec::new(), ..copy.tree.clone() };
+        let tree = Tree::open(self.create_tree_context(), namespace, manifest);
+        tree.mark_as_unpinned();
+        let mut objects = list_named_objects(&tree, copy).await?;
+        let read_ids = BTreeSet::from_iter(tree.list_read_objects().map(|object| object.id));
+        objects.retain(|(kind, id)| *kind == SegmentKind::Log || read_ids.contains(id));
+        if let Some(key) = self.list_unlisted_keys(namespace, &objects).await?.first() {
+            bail!("{key} is missing");
+        }
+        Ok(())
+    }
 }
 
 impl Backup {
@@ -141,9 +186,8 @@ impl Backup {
         if head.copy.is_none_or(|copy| copy.is_sealed) && !is_bug_planted("backup_ignores_seal") {
             bail!(BackupEnded::for_promotion());
         }
-        let [own, other] = [&**head, &source].map(|each| each.find_branch_id(head.last_batch));
         ensure!(
-            source.last_batch >= head.last_batch && (own == other || own == 0 || other == 0),
+            includes_copy(&source, head),
             "the backup has writes that the cluster has lost, as after a rollback; promote the \
              backup, or destroy and forget it"
         );
@@ -161,7 +205,11 @@ impl Backup {
         // A killed process leaves objects that only a listing finds.
         let is_first_resume = state.sequence.is_none() && pair.get_newest().is_some();
         let mut listed = None;
-        if is_first_resume || get_unconfirmed_ms(&source).is_some() {
+        if is_first_resume
+            || get_unconfirmed_ms(&source).is_some()
+            || (std::mem::take(&mut state.is_listing_due)
+                && !self.copy.list_unlisted_keys(namespace, &state.stored).await?.is_empty())
+        {
             listed = Some(self.list_stored_objects(namespace).await?);
             (pair, source) = self.read_manifests(namespace, reader).await?;
         }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use tierkv_engine::{read_logs, update_cluster_record};
 use tierkv_format::backup::{
@@ -30,6 +30,14 @@ const MAX_JOURNAL_BYTES: u64 = 1 << 30;
 const MAX_LOG_BYTES: usize = 32 << 20;
 /// A paused backup may still upload objects of later epochs of the source, which must count as orphans.
 const EPOCH_STEP: u64 = 1 << 12;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PromotionOptions {
+    /// A gap in the journal raises its namespace's ledger floor instead of failing.
+    pub accepts_lost_deletes: bool,
+    /// The copies may name missing objects.
+    pub accepts_damage: bool,
+}
 
 #[derive(Clone, Debug, Default)]
 pub struct PromotionSummary {
@@ -117,10 +125,9 @@ fn get_head(pair: &ManifestPair) -> Result<Manifest> {
 
 impl Admin {
     /// Makes this backup a cluster. `report_progress` gets a phase and its finished namespaces.
-    /// With `accepts_lost_deletes`, a gap in the journal raises its namespace's ledger floor instead of failing.
     pub async fn promote_backup(
         &self,
-        accepts_lost_deletes: bool,
+        PromotionOptions { accepts_lost_deletes, accepts_damage }: PromotionOptions,
         report_progress: impl Fn(&'static str, usize),
     ) -> Result<PromotionSummary> {
         let Some(source) = &self.cluster_record.source else {
@@ -129,7 +136,16 @@ impl Admin {
         };
         let count = self.cluster_record.namespace_count;
         let check = |namespace| {
-            retry_step(move || async move { get_head(&self.read_manifest_pair(namespace).await?) })
+            retry_step(move || async move {
+                let head = get_head(&self.read_manifest_pair(namespace).await?)?;
+                if head.copy.is_none() || accepts_damage {
+                    return Ok(());
+                }
+                self.check_copied_objects(&head).await.context(
+                    "cannot find every object of the backup; run `tierkv backup` if the cluster's \
+                     bucket still exists, or add --accept-damage",
+                )
+            })
         };
         run_phase(count, CONCURRENT_REQUEST_COUNT, |done| report_progress("Checking", done), check)
             .await?;

@@ -24,7 +24,7 @@ pub struct BackupSource<'a> {
 }
 
 /// Returns the record that the backup of `record` has. `source` is the location of `record`.
-pub(super) fn create_copy_record(record: &ClusterRecord, source: BackupLocation) -> ClusterRecord {
+fn create_copy_record(record: &ClusterRecord, source: BackupLocation) -> ClusterRecord {
     ClusterRecord { backup: None, source: Some(source), is_retired: false, ..record.clone() }
 }
 
@@ -122,6 +122,48 @@ impl Admin {
             replace_object(store, FENCE_KEY, &fence, |stored| stored.backup_id == id).await?;
         }
         Ok(copy)
+    }
+
+    /// Gives the backup `id` in `store` this cluster's current record, and returns that. It reads the
+    /// backup's first, so that it never replaces a later ledger key or later settings (Z12).
+    pub(super) async fn copy_record(&self, store: &Store, id: u64) -> Result<ClusterRecord> {
+        let former_revision = recover_record(store).await?.revision;
+        let record = recover_record(&self.store).await?;
+        if record.backup.as_ref().is_none_or(|backup| backup.id != id) {
+            bail!(BackupEnded("the cluster has forgotten this backup".into()));
+        }
+        let create_expected = |copy: &ClusterRecord| {
+            let source = copy.source.clone().filter(|source| source.id == id)?;
+            Some(ClusterRecord {
+                revision: copy.revision,
+                earlier_revisions: copy.earlier_revisions.clone(),
+                features: copy.features.union(record.features),
+                ..create_copy_record(&record, source)
+            })
+        };
+        let replace = |copy: &mut ClusterRecord| {
+            if let Some(expected) =
+                create_expected(copy).filter(|_| copy.revision == former_revision)
+            {
+                *copy = expected;
+            }
+        };
+        let stored = update_cluster_record(&self.env, store, replace).await?;
+        let expected = create_expected(&stored).ok_or_else(BackupEnded::for_promotion)?;
+        ensure!(stored == expected, "another process changed the backup's cluster record");
+        Ok(record)
+    }
+
+    /// Gives this bucket's own backup, if it has one, the current settings and ledger key.
+    pub async fn copy_settings_to_backup(&self, connector: &dyn BackupConnector) -> Result<()> {
+        let Some(backup) = &self.cluster_record.backup else { return Ok(()) };
+        let store = connector.connect_store(&self.env, backup).await?;
+        let source = recover_record(&store).await?.source.filter(|source| source.id == backup.id);
+        let source = source.ok_or_else(BackupEnded::for_promotion)?;
+        if is_source_store(&self.env, &self.store, connector, &source).await? {
+            retry_step(|| self.copy_record(&store, backup.id)).await?;
+        }
+        Ok(())
     }
 
     /// Fails unless this bucket is `recorded`, the source in the record of the backup at `url` (Z9).

@@ -19,7 +19,7 @@ use crate::run::Run;
 use crate::tree::Tree;
 
 /// A job that is resumed after this many later ones have committed is ingested again.
-const MAX_COMMITTED_JOB_COUNT: usize = 32;
+pub const MAX_COMMITTED_JOB_COUNT: usize = 32;
 
 #[derive(Clone)]
 pub(crate) enum IngestChange {

@@ -7,9 +7,12 @@ use async_trait::async_trait;
 use bytesize::ByteSize;
 use tierkv_admin::{
     Admin, Backup, BackupEnded, BackupSource, DestructionEvidence, ForgetOutcome, PassSummary,
+    PromotionOptions,
 };
 use tierkv_bulk::Progress;
+use tierkv_cluster::list_node_addresses;
 use tierkv_engine::BackupConnector;
+use tierkv_format::ClusterRecord;
 use tierkv_format::backup::BackupLocation;
 use tierkv_runtime::Env;
 use tierkv_s3::{BucketState, S3Backend, check_store};
@@ -64,6 +67,9 @@ pub struct PromoteArgs {
     /// With --accept-lost-writes: accept that the backup has lost journal objects, whose deletes are undone
     #[arg(long, requires = "accept_lost_writes")]
     accept_lost_deletes: bool,
+    /// With --accept-lost-writes: accept that the backup has lost table or log objects, whose keys return CORRUPT
+    #[arg(long, requires = "accept_lost_writes")]
+    accept_damage: bool,
 }
 
 /// Returns the form in which the cluster record holds it.
@@ -119,6 +125,19 @@ fn describe_pass(summary: &PassSummary) -> String {
         ByteSize(summary.copied_bytes),
         format_time(summary.start_ms / 1000 * 1000)
     )
+}
+
+/// Call it after a change of the cluster record at `location`, which a promotion must not undo.
+pub async fn copy_settings_to_backup(
+    location: &StoreOptions,
+    record: &ClusterRecord,
+) -> Result<()> {
+    if record.backup.is_some() {
+        let copy = async { open_admin(location).await?.copy_settings_to_backup(location).await };
+        copy.await
+            .context("the change is stored, but the backup lacks it until `tierkv backup` runs")?;
+    }
+    Ok(())
 }
 
 /// Is `tierkv backup --forget`.
@@ -186,7 +205,10 @@ pub async fn run_backup(args: BackupArgs) -> Result<()> {
     };
     let copy =
         admin.register_backup(create_store(&env, backend.clone()), source, target.clone()).await?;
-    let is_source_stopped = ensure_offline(&admin).await.is_ok();
+    // The stop check challenges each node, which is needless while any may run.
+    let is_source_stopped =
+        list_node_addresses(&admin.store).await.is_ok_and(|nodes| nodes.is_empty())
+            && ensure_offline(&admin).await.is_ok();
     let progress = Progress::new("Copying", admin.cluster_record.namespace_count.into());
     let backup = Backup::new(admin, copy, is_source_stopped);
     if args.follow {
@@ -285,7 +307,11 @@ pub async fn run_promote(args: PromoteArgs) -> Result<()> {
             || async { ensure_offline(&source).await.context("--cutover needs all nodes stopped") };
         source.retire_into(&admin, check_stopped, report).await?;
     }
-    let summary = admin.promote_backup(args.accept_lost_deletes, report).await?;
+    let options = PromotionOptions {
+        accepts_lost_deletes: args.accept_lost_deletes,
+        accepts_damage: args.accept_damage,
+    };
+    let summary = admin.promote_backup(options, report).await?;
     drop(progress);
     print_line(match (&record.source, summary.copied_before_ms) {
         (None, _) => format!("{url} is already a cluster."),
@@ -295,6 +321,9 @@ pub async fn run_promote(args: PromoteArgs) -> Result<()> {
             summary
                 .copied_before_ms
                 .map_or("the backup began".into(), |ms| format_time(ms / 1000 * 1000))
+        ),
+        _ if args.accept_damage => format!(
+            "{url} is now a cluster, with every acknowledged delete. `tierkv verify` lists the keys that it has lost."
         ),
         (Some(_), None) => format!("{url} is now a cluster, with every acknowledged delete."),
         (Some(_), Some(time_ms)) => format!(

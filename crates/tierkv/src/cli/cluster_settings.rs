@@ -124,6 +124,9 @@ pub async fn run_configure(args: ConfigureArgs) -> Result<()> {
     {
         wait_for_settings(&store, &record).await?;
     }
+    if changes != StoredSettings::default() {
+        super::backup::copy_settings_to_backup(&args.location, &record).await?;
+    }
     ClusterSettings::list_stored_values(&record.settings).into_iter().try_for_each(print_line)
 }
 

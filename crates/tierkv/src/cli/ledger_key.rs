@@ -84,9 +84,7 @@ pub async fn run_ledger_key(args: LedgerKeyArgs) -> Result<()> {
              --ledger-key-file, and repeat the erasures since this command began",
         )?;
     }
-    if admin.cluster_record.backup.is_some() {
-        print_line("Deletes get INDETERMINATE until `tierkv backup` has started its next pass.")?;
-    }
+    super::backup::copy_settings_to_backup(&args.location, &admin.cluster_record).await?;
     print_line(format!(
         "The ledger key has fingerprint {fingerprint:016x}. Start or restart every node with --ledger-key-file."
     ))

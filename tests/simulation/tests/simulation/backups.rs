@@ -527,3 +527,27 @@ fn promotion_refuses_a_journal_with_a_gap_until_a_pass_fills_it() {
         check_promotion(&world, &[("GET key", Reply::Null)]).await;
     });
 }
+
+#[test]
+fn pass_refuses_a_source_that_has_lost_the_ingest_of_a_restore() {
+    check_rule("backup_ignores_lost_ingest", create_parameters(1), |world| async move {
+        let (mut client, tool) = start_cluster(&world).await;
+        run_commands(&mut client, "SET key 1").await;
+        let snapshot_id = tool.create_snapshot().await.unwrap();
+        run_commands(&mut client, "SET key 2").await;
+        let options = RestoreOptions { snapshot_id, ..Default::default() };
+        tool.admin.apply_restore(&options, &tool).await.unwrap();
+        run_one_pass(&world).await.unwrap();
+        world.shut_down_node(0).await;
+        world.monitor.disable();
+        // An old copy of the bucket has the same batches, but not the ingest.
+        for key in world.backend.list_keys("/manifest/").iter().filter(|key| key.starts_with('n')) {
+            let bytes = world.backend.read_object(key).unwrap().bytes;
+            let mut manifest = tierkv_format::Manifest::from_bytes(&bytes).unwrap();
+            manifest.tree.committed_job_ids.clear();
+            world.backend.write_object(key, manifest.to_bytes());
+        }
+        let error = run_one_pass(&world).await.unwrap_err();
+        assert!(format!("{error:#}").contains("as after a rollback"), "{error:#}");
+    });
+}

@@ -153,6 +153,29 @@ fn object_that_is_corrupt_in_both_buckets_fails_the_repair_plan_and_retires_noth
 }
 
 #[test]
+fn promotion_needs_acceptance_of_a_missing_table() {
+    let (_cluster, target, keys) = create_backup_with_tables();
+    keys.iter().for_each(|key| target.delete_object(key));
+    let mut promotion = target.create_command(&["promote", "--accept-lost-writes"]);
+    assert!(run_to_last_error(&mut promotion).contains("add --accept-damage"));
+    let output = run_to_success(promotion.arg("--accept-damage"));
+    assert!(output.contains("`tierkv verify`") && !output.contains("every write"), "{output}");
+}
+
+#[test]
+fn continuous_backup_copies_its_lost_tables_again() {
+    let (cluster, target, keys) = create_backup_with_tables();
+    let mut command = create_backup_command(&cluster, &target);
+    command.arg("--follow");
+    let progress = target.read_object("backup/progress");
+    let log_path = cluster.get_cache_directory(9).with_extension("log");
+    let _follower = Process::spawn_logged(command, &log_path).unwrap();
+    wait_until("a pass has ended", || target.read_object("backup/progress") != progress);
+    keys.iter().for_each(|key| target.delete_object(key));
+    wait_until("the tables are back", || target.list_keys("/table/") == keys);
+}
+
+#[test]
 fn repair_plan_reads_the_objects_of_the_backup() {
     let (cluster, target, keys) = create_backup_with_tables();
     let has_row =

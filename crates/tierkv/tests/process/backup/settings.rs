@@ -3,6 +3,22 @@
 use super::content::start_with_backup;
 use super::*;
 
+/// Has the effect of a command that is killed before it writes to the backup.
+fn run_without_updating_backup(cluster: &Cluster, target: &ObjectStore, arguments: &[&str]) {
+    let objects = target.read_all_objects();
+    run_to_success(&mut cluster.store.create_command(arguments));
+    target.restore_objects(&objects);
+}
+
+#[test]
+fn promotion_keeps_the_settings_of_configure() {
+    let (cluster, target, _) = start_with_backup("");
+    let arguments = ["configure", "--erasure-deadline", "3d", "--erase-prefixes", "card:"];
+    let settings = run_to_success(&mut cluster.store.create_command(&arguments));
+    promote(&target);
+    assert_eq!(run_to_success(&mut target.create_command(&["configure"])), settings);
+}
+
 #[test]
 fn erasure_under_a_new_ledger_key_is_acknowledged_only_once_the_backup_has_that_key() {
     let (mut cluster, target, _) = start_with_backup("");
@@ -11,7 +27,7 @@ fn erasure_under_a_new_ledger_key_is_acknowledged_only_once_the_backup_has_that_
     std::fs::write(&path, "a".repeat(64)).unwrap();
     let key_flag = format!("--ledger-key-file={}", path.display());
     let arguments = ["ledger-key", &key_flag, "--accept-lost-deletes", "--end-erase-blocks"];
-    run_to_success(&mut cluster.store.create_command(&arguments));
+    run_without_updating_backup(&cluster, &target, &arguments);
     cluster.flags += &format!(" {key_flag}");
     cluster.start_all_nodes();
     let mut client = cluster.create_client();
@@ -40,7 +56,7 @@ fn erasure_under_a_new_ledger_key_is_acknowledged_only_once_the_backup_has_that_
 fn promotion_keeps_the_erase_settings_of_each_acknowledged_delete() {
     let (cluster, target, mut client) = start_with_backup("--erase-block 0s");
     let arguments = ["configure", "--erase-block", "forever", "--erase-prefixes", "card:"];
-    run_to_success(&mut cluster.store.create_command(&arguments));
+    run_without_updating_backup(&cluster, &target, &arguments);
     erase_key(&mut client, "key");
     let (_promoted, mut client) = start_promoted_cluster(target);
     run_checked(&mut client, "DEL card:1");

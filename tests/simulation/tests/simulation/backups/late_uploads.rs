@@ -101,7 +101,7 @@ fn paused_promotion_uploads_no_rows_that_the_promoted_cluster_has_erased() {
         let slow =
             Admin::open(world.env.clone(), slow_client.create_store(&world.env)).await.unwrap();
         // A future that nobody polls is a paused process.
-        let mut promotion = Box::pin(slow.promote_backup(false, |_, _| ()));
+        let mut promotion = Box::pin(slow.promote_backup(Default::default(), |_, _| ()));
         timeout(3 * SECOND, &mut promotion).await.unwrap_err();
         let _node = erase_after_promotion(&world).await;
         slow_client.set_client_faults([]);

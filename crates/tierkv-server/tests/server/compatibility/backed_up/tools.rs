@@ -96,6 +96,10 @@ impl BucketPair {
     }
 
     pub async fn promote_backup(&self) {
-        self.open_admin(&self.backup).await.promote_backup(false, |_, _| ()).await.unwrap();
+        self.open_admin(&self.backup)
+            .await
+            .promote_backup(Default::default(), |_, _| ())
+            .await
+            .unwrap();
     }
 }
