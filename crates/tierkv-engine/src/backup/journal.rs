@@ -340,6 +340,12 @@ impl JournalQueues {
         }
     }
 
+    /// The current upload continues, but no reply waits for it.
+    pub fn record_delay(&mut self) {
+        self.is_failing = true;
+        self.queues.values().for_each(Queue::fail_waiters);
+    }
+
     /// A former owner keeps no rows for a later upload, because they would delay its namespace's erasure.
     pub fn record_failure(&mut self) {
         self.is_failing = true;

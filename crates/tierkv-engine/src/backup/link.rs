@@ -1,6 +1,7 @@
 //! A node's requests to the backup's bucket.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -15,8 +16,8 @@ use tierkv_format::backup::{
     NamespaceProgress, PROGRESS_KEY, get_journal_key,
 };
 use tierkv_format::{ClusterRecord, NamespaceId};
-use tierkv_runtime::Env;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
+use tierkv_runtime::{Env, LiveSetting};
 use tierkv_store::{Download, Priority, Store, StoreError};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -77,6 +78,7 @@ pub(crate) struct BackupLink {
     /// The cluster's store, whose upload gate stops a replaced process.
     source_store: Store,
     connector: Option<Arc<dyn BackupConnector>>,
+    write_timeout: Option<LiveSetting<Duration>>,
     /// The latest revision of the cluster's record.
     own_record: Mutex<ClusterRecord>,
     /// The revision whose erase settings the backup's record has.
@@ -104,6 +106,7 @@ impl BackupLink {
             env: engine.env.clone(),
             source_store: engine.store.clone(),
             connector: engine.config.backup_connector.clone(),
+            write_timeout: engine.config.write_timeout.clone(),
             own_record: Mutex::new(record.clone()),
             stored_revision: Mutex::default(),
             queues: Mutex::default(),
@@ -253,6 +256,17 @@ impl BackupLink {
         Ok(())
     }
 
+    /// The writes behind a waiting delete on its connection must still start within `write_timeout`.
+    async fn fail_waiters_after_delay(&self) -> Infallible {
+        if let Some(write_timeout) = &self.write_timeout
+            && !is_bug_planted("delete_waits_for_whole_timeout")
+        {
+            sleep(write_timeout.get() * 2 / 3).await;
+            self.queues.lock().record_delay();
+        }
+        std::future::pending().await
+    }
+
     /// Fails the waiting deletes after each failed attempt. `attempt` learns whether it is a retry.
     async fn retry_until_done<T, F: Future<Output = Result<T, LinkError>>>(
         &self,
@@ -261,7 +275,11 @@ impl BackupLink {
     ) -> T {
         let (mut backoff, mut failure_count) = (Backoff::new(MAX_RETRY_DELAY), 0u64);
         loop {
-            let result = timeout(attempt_timeout, attempt(failure_count > 0)).await;
+            let result = tokio::select! {
+                biased;
+                result = timeout(attempt_timeout, attempt(failure_count > 0)) => result,
+                never = self.fail_waiters_after_delay() => match never {},
+            };
             let error = match result.unwrap_or(Err(LinkError::Timeout)) {
                 Ok(output) => return output,
                 Err(error) => error,

@@ -551,3 +551,17 @@ fn pass_refuses_a_source_that_has_lost_the_ingest_of_a_restore() {
         assert!(format!("{error:#}").contains("as after a rollback"), "{error:#}");
     });
 }
+
+#[test]
+fn delete_fails_before_the_timeout_of_the_writes_behind_it_if_the_backup_hangs() {
+    let mut parameters = create_parameters(1);
+    parameters.node.server.write_timeout = (3 * SECOND).into();
+    check_rule("delete_waits_for_whole_timeout", parameters, |world| async move {
+        let (mut client, _) = start_cluster(&world).await;
+        run_one_pass(&world).await.unwrap();
+        world.backup_backend.set_faults([FaultRule::new(Fault::Timeout)]);
+        let start_time = tokio::time::Instant::now();
+        assert!(is_indeterminate(&mut client, "DEL key").await);
+        assert!(start_time.elapsed() < SECOND * 5 / 2, "{:?}", start_time.elapsed());
+    });
+}
