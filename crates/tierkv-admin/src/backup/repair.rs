@@ -81,7 +81,10 @@ impl Admin {
         let tables = retry_step(|| copy.list_tables(namespace)).await?;
         let (mut other_findings, mut is_repeated) = (Vec::new(), false);
         for finding in findings {
-            let Some(object) = tables.get(&finding.object).copied() else {
+            // An intact copy of a table has the same lost edit.
+            let object =
+                tables.get(&finding.object).filter(|_| finding.problem != Problem::LostEdit);
+            let Some(&object) = object else {
                 other_findings.push(finding.clone());
                 continue;
             };

@@ -1,14 +1,15 @@
 //! The `Damaged` records that releases 0.2.0 and 0.3.0 stored after they failed to replay an edit.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use tierkv_admin::{Backup, ObjectKind, Problem};
-use tierkv_engine::{ReadError, StoredSnapshot};
+use tierkv_admin::{Backup, BackupSource, ObjectKind, Problem};
+use tierkv_engine::{BackupConnector, ReadError, StoredSnapshot};
 use tierkv_format::backup::BackupLocation;
 use tierkv_format::edit::{Edit, Editor};
 use tierkv_format::hash::{HashEditor, HashEntry, HashView};
 use tierkv_format::{Expiry, Record, RecordKind};
-use tierkv_store::MemoryBackend;
+use tierkv_store::{Backend, MemoryBackend};
 use tokio::time::{Instant, sleep};
 
 use crate::bucket::{Bucket, NamedProcess, format_key};
@@ -52,10 +53,29 @@ async fn export_records(bucket: &Bucket) -> Result<Vec<Record>, ReadError> {
     Ok(snapshot.scan(0, 1 << 20, Instant::now() + Duration::from_secs(5)).await?.0)
 }
 
+#[derive(Debug)]
+struct Connector;
+
+#[async_trait::async_trait]
+impl BackupConnector for Connector {
+    fn get_own_url(&self) -> String {
+        "s3://source".into()
+    }
+
+    async fn connect(&self, _: &BackupLocation) -> Result<Arc<dyn Backend>, String> {
+        Err("a source without an endpoint needs no connection".into())
+    }
+}
+
 async fn run_backup_pass(bucket: &Bucket, target: &MemoryBackend) -> anyhow::Result<()> {
     let admin = bucket.open_admin().await;
-    let [source_location, target_location] = ["s3://source", "s3://backup"]
-        .map(|url| BackupLocation { url: url.into(), ..BackupLocation::default() });
+    let source_location = BackupSource {
+        connector: &Connector,
+        endpoint: None,
+        region: None,
+        accepts_new_endpoint: false,
+    };
+    let target_location = BackupLocation { url: "s3://backup".into(), ..BackupLocation::default() };
     let store = target.create_store(&admin.env);
     let copy = admin.register_backup(store, source_location, target_location).await?;
     Backup::new(admin, copy, true).run_pass(false, drop).await.map(drop)
