@@ -43,6 +43,17 @@ pub fn list_cases() -> Vec<Case> {
             &[CheckBeforeToken, WritePassesToken, ExpiredTokenClears]
         },
     ));
+    cases.extend(list_small_cases("backlog checks", crate::backlog_checks::BacklogChecks, {
+        use crate::backlog_checks::Defect::*;
+        &[
+            InputVolumeProvesClient,
+            ProxyAcknowledgementProvesClient,
+            NoClientDelay,
+            NoRead,
+            NoProxyDelay,
+            EvidenceCoversLaterWrites,
+        ]
+    }));
     cases.extend(list_small_cases("delete holds", crate::delete_holds::DeleteHolds, {
         use crate::delete_holds::Defect::*;
         &[

@@ -8,6 +8,7 @@ mod abandoned_drops;
 mod abandoned_flushes;
 mod abandoned_writes;
 mod admission;
+mod backlog_checks;
 mod backup;
 mod cases;
 mod checker;

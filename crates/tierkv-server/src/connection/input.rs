@@ -132,6 +132,12 @@ impl Input {
             + self.window.capacity() * size_of::<ParsedRequest>()
     }
 
+    /// Returns whether a read needs no larger buffer.
+    #[inline]
+    pub fn has_space(&self) -> bool {
+        self.buffer.capacity() - self.buffer.len() >= INITIAL_CAPACITY / 2
+    }
+
     /// Makes space for a read. Returns false if that needs a growth that `may_grow` refuses; it
     /// gets the old and the new capacity.
     #[inline]
@@ -143,7 +149,7 @@ impl Input {
         }
         let capacity = self.buffer.capacity();
         let is_small = self.is_streaming && capacity < STREAMING_CAPACITY;
-        if !is_small && capacity - self.buffer.len() >= INITIAL_CAPACITY / 2 {
+        if !is_small && self.has_space() {
             return true;
         }
         // Moving at most as many bytes as it frees keeps the total cost linear.

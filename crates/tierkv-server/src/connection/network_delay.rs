@@ -33,17 +33,13 @@ const CHECK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_HANDSHAKE_RETRANSMISSION_COUNT: u32 = 6;
 
-/// How the input that has been read ends.
+/// How the input ends that has emptied the socket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum InputEnd {
-    /// The socket is empty, after a whole request.
+    /// After a whole request.
     Complete,
-    /// The socket is empty, within a request or a TLS record.
+    /// Within a request or a TLS record.
     Partial,
-    /// The connection has no memory to read further.
-    Unread,
-    /// More input is buffered than can precede the FIN of a closed socket.
-    BeyondSendBuffer,
 }
 
 #[derive(Clone, Copy)]
@@ -159,9 +155,19 @@ impl NetworkDelay {
         self.gap.filter(|gap| gap.end_time > self.open_time)
     }
 
-    /// Returns whether the input that was read before `now` may have preceded a close by a timeout.
-    pub fn has_stale_input(&self, now: Instant) -> bool {
-        self.get_gap().is_some() || now >= self.read_time.max(self.proven_open_time) + MIN_GAP
+    pub fn has_unacknowledged_output(&self) -> bool {
+        self.path.has_unacknowledged_output
+    }
+
+    /// Returns whether the peer has unread output, so that its close would arrive at once, as a reset.
+    pub fn is_close_immediate(&self) -> bool {
+        self.path.is_window_closed && !self.has_loss()
+    }
+
+    /// Ends a check in which the socket kept unread input (A9), and which may have shown an `open_time`.
+    pub fn finish_backlog_check(&mut self, open_time: Option<Instant>) {
+        self.open_time = self.open_time.max(open_time.unwrap_or(self.open_time));
+        self.check = None;
     }
 
     fn record_gap(&mut self, start_time: Instant, end_time: Instant) {
@@ -268,20 +274,18 @@ impl NetworkDelay {
         // The time by which a FIN would have arrived, and the open time that its absence shows.
         let conclusion = match input_end {
             _ if self.open_time >= start_time => Some((now, self.open_time)),
-            InputEnd::BeyondSendBuffer => Some((now, now)),
             _ if self.path.has_missing_segment => None,
-            InputEnd::Partial | InputEnd::Unread if self.has_loss() => None,
+            InputEnd::Partial if self.has_loss() => None,
             InputEnd::Partial => Some((deadlines.partial_request, now)),
             InputEnd::Complete if self.get_gap().is_some() => {
                 Some((self.estimate_fin_time(start_time, idle_since), start_time))
             }
-            InputEnd::Complete | InputEnd::Unread => Some((now, now)),
+            InputEnd::Complete => Some((now, now)),
         };
         let is_inactive =
             start_time >= self.last_data_time.max(self.proven_open_time) + MIN_INACTIVITY;
         // The FIN may be lost too. A client with unread replies would close with a reset instead.
-        let may_hide_fin = matches!(input_end, InputEnd::Complete | InputEnd::Partial)
-            && self.open_time < start_time
+        let may_hide_fin = self.open_time < start_time
             && (self.get_gap().is_some() || is_inactive)
             && !self.path.is_window_closed;
         let conclusion = conclusion.filter(|(fin_time, _)| {
@@ -295,8 +299,7 @@ impl NetworkDelay {
             _ if now >= deadlines.write => {}
             _ => {
                 let end_time = conclusion.map_or(deadlines.write, |(fin_time, _)| fin_time);
-                let interval = (now - start_time).clamp(KERNEL_RESPONSE_TIME, CHECK_POLL_INTERVAL);
-                return Some(end_time.min(now + interval));
+                return Some(end_time.min(get_poll_time(start_time, now)));
             }
         }
         self.check = None;
@@ -315,6 +318,11 @@ impl NetworkDelay {
             false => fin_time,
         }
     }
+}
+
+/// Returns when a check that has waited since `start_time` probes again.
+pub(super) fn get_poll_time(start_time: Instant, now: Instant) -> Instant {
+    now + (now - start_time).clamp(KERNEL_RESPONSE_TIME, CHECK_POLL_INTERVAL)
 }
 
 fn subtract_duration(time: Instant, duration: Duration) -> Instant {

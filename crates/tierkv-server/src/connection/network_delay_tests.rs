@@ -81,11 +81,8 @@ fn close_check_waits_for_as_long_as_the_path_can_hide_a_fin() {
         (100, congested_path, InputEnd::Complete, (3000, false)),
         (7000, HEALTHY_PATH, InputEnd::Complete, (3, true)),
         (7000, HEALTHY_PATH, InputEnd::Partial, (1000, true)),
-        (7000, HEALTHY_PATH, InputEnd::Unread, (0, true)),
         (7000, LOSSY_PATH, InputEnd::Complete, (1000, true)),
         (7000, LOSSY_PATH, InputEnd::Partial, (3000, false)),
-        (7000, LOSSY_PATH, InputEnd::Unread, (3000, false)),
-        (7000, LOSSY_PATH, InputEnd::BeyondSendBuffer, (0, true)),
         (7000, incomplete_path, InputEnd::Complete, (3000, false)),
     ] {
         let result =

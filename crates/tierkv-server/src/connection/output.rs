@@ -3,17 +3,26 @@
 use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use tokio::io::AsyncWrite;
+use tokio::time::Instant;
 
 use super::byte_queue::ByteQueue;
 use super::transport::Transport;
+
+/// During a backlog, this many bytes of the replies are kept back as probes for a close (A9).
+const MAX_PROBE_BYTES: usize = 16;
+/// They are sent after this time without other output. It exceeds a hold.
+const PROBE_RETENTION: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Output {
     queue: ByteQueue,
     /// The stream may hold bytes that it has not passed on.
     needs_flush: bool,
+    /// The number of bytes at the end of `queue` that are kept back, and until when.
+    probe_bytes: Option<(usize, Instant)>,
 }
 
 impl Output {
@@ -25,6 +34,40 @@ impl Output {
     #[inline]
     pub fn has_unsent_bytes(&self) -> bool {
         !self.queue.is_empty() || self.needs_flush
+    }
+
+    /// Returns the number of bytes that wait for the client to read.
+    #[inline]
+    pub fn get_unsent_bytes(&self) -> usize {
+        self.queue.get_length().saturating_sub(self.get_probe_bytes())
+    }
+
+    #[inline]
+    fn get_probe_bytes(&self) -> usize {
+        self.probe_bytes.map_or(0, |(byte_count, _)| byte_count)
+    }
+
+    #[inline]
+    pub fn get_probe_deadline(&self) -> Option<Instant> {
+        self.probe_bytes.map(|(_, deadline)| deadline)
+    }
+
+    /// Keeps back the end of the output while `is_needed`. New replies always send at least one byte.
+    #[inline]
+    pub fn retain_probe_bytes(&mut self, is_needed: bool, has_new_replies: bool) {
+        self.probe_bytes.take_if(|(_, deadline)| !is_needed || Instant::now() >= *deadline);
+        if is_needed && has_new_replies {
+            self.set_probe_bytes(self.queue.get_length().saturating_sub(1).min(MAX_PROBE_BYTES));
+        }
+    }
+
+    /// Lets the next [`Self::send_bytes`] send one of the bytes that are kept back, if there is one.
+    pub fn release_probe_byte(&mut self) {
+        self.set_probe_bytes(self.get_probe_bytes().saturating_sub(1));
+    }
+
+    fn set_probe_bytes(&mut self, byte_count: usize) {
+        self.probe_bytes = (byte_count > 0).then(|| (byte_count, Instant::now() + PROBE_RETENTION));
     }
 
     /// Returns whether there were any.
@@ -40,10 +83,11 @@ impl Output {
         transport: &mut impl Transport,
         delayed_bytes: usize,
     ) -> io::Result<bool> {
+        let delayed_bytes = delayed_bytes.max(self.get_probe_bytes());
         let has_progress = self.queue.get_length() > delayed_bytes
             && self.poll_write(context, transport, delayed_bytes)?.is_ready();
         self.needs_flush |= has_progress;
-        if self.needs_flush && self.queue.is_empty() {
+        if self.needs_flush && self.get_unsent_bytes() == 0 {
             self.needs_flush = Pin::new(transport.get_stream()).poll_flush(context)?.is_pending();
         }
         Ok(has_progress)

@@ -91,6 +91,26 @@ async fn delete_that_left_the_table_of_recent_writes_holds_a_write() {
     }
 }
 
+/// A paused load balancer delivers the write after its client's timeout of 5 s, and then the close.
+#[tokio::test(start_paused = true)]
+async fn write_after_a_long_idle_time_replaces_no_later_write() {
+    let [entry, owner] = Deployment::default().start_nodes().await;
+    let key = owner.find_owned_key();
+    for (node, port) in [(&owner, Port::Cluster), (&entry, Port::Proxy)] {
+        for abandoned in [format!("SET {key} old"), format!("DEL {key}")] {
+            let mut client = open_idle_connection(node, port).await;
+            sleep(4 * IDLE_TIME).await;
+            assert_eq!(owner.connect().call(&format!("SET {key} new")).await, "+OK");
+            client.send(&[&abandoned]).await;
+            sleep(HOLD_DURATION - Duration::from_millis(5)).await;
+            drop(client);
+            sleep(IDLE_TIME).await;
+            let value = owner.connect().call(&format!("GET {key}")).await;
+            assert_eq!(value, "$new", "{port:?}: {abandoned}");
+        }
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn waiting_client_is_held_once_and_only_behind_a_delete_in_its_idle_time() {
     let increment = ["MULTI", "INCR key", "EXPIRE key 100", "EXEC"];

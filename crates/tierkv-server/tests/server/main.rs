@@ -1,5 +1,6 @@
 //! Tests of the server with the real engine and cluster, on an in-memory store and peer network.
 
+mod abandoned_backlogs;
 mod abandoned_writes;
 mod access_rules;
 mod admission;

@@ -1,4 +1,4 @@
-//! Lets a forwarded write to a contended key keep its position while its client's socket is checked.
+//! Lets a write to a contended key keep its position while its client's socket is checked.
 //!
 //! The entry node shows that the client was connected at some time. Any write that arrives afterwards
 //! may have followed a close, so it must not run first. On a hot key one arrives during every transit,
@@ -32,7 +32,7 @@ impl Default for SlotReservations {
 }
 
 impl SlotReservations {
-    pub(super) fn reserve_slot(&self, slot: u16, client_id: u64, now: Instant) {
+    pub(in crate::connection) fn reserve_slot(&self, slot: u16, client_id: u64, now: Instant) {
         let mut start_times = self.start_times.lock();
         if start_times.insert((slot, client_id), now).is_none() {
             self.entry_counts[usize::from(slot)].fetch_add(1, Ordering::Relaxed);
@@ -40,7 +40,7 @@ impl SlotReservations {
         }
     }
 
-    pub(super) fn release_slot(&self, slot: u16, client_id: u64) {
+    pub(in crate::connection) fn release_slot(&self, slot: u16, client_id: u64) {
         let mut start_times = self.start_times.lock();
         if start_times.remove(&(slot, client_id)).is_some() {
             self.entry_counts[usize::from(slot)].fetch_sub(1, Ordering::Relaxed);

@@ -478,7 +478,7 @@ impl Stream {
         {
             let (reservations, client_id) = (&server.slot_reservations, batch.header.client_id);
             match refusal {
-                Some(Refusal::Overtaken { needs_hold: false }) => {
+                Some(Refusal::Overtaken { .. }) => {
                     reservations.reserve_slot(command.slot, client_id, Instant::now())
                 }
                 _ => reservations.release_slot(command.slot, client_id),
@@ -497,9 +497,9 @@ fn convert_wait(session: &mut Session, wait: Wait) -> Poll<Refusal> {
         Wait::Memory => Refusal::NoMemory,
         Wait::Credit { reply_bytes } => Refusal::NoCredit { reply_bytes },
         Wait::CloseCheck => {
-            let needs_hold = session.write_gate.get_held_arrival_time().is_some();
-            session.write_gate.finish_close_check();
-            Refusal::Overtaken { needs_hold }
+            let hold_cause = session.write_gate.get_hold().map(|(_, cause)| cause);
+            session.write_gate.finish_close_check(false);
+            Refusal::Overtaken { hold_cause }
         }
     })
 }

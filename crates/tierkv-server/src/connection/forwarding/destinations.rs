@@ -103,7 +103,9 @@ impl Environment<Part> for NodeEnvironment<'_> {
                 Check::Passed
             };
         };
-        if write.was_overtaken && self.gate.needs_close_check() {
+        if self.gate.needs_close_check()
+            && write.awaited_check_number == Some(self.gate.get_finished_check_count())
+        {
             return Check::Pending;
         }
         // Its continuations learn of the refusal only after the dispatch.

@@ -205,8 +205,9 @@ fn describe_command(
         load_timeout_us: load_timeout.map(|timeout| timeout.as_micros() as u64),
         watch: part.watch.as_ref().map(|watch| (watch.0.id, watch.1)),
         write: part.write.as_ref().map(|write| {
-            let mut arrival = write.arrival;
-            if write.was_overtaken
+            let (mut arrival, was_overtaken) =
+                (write.arrival, write.awaited_check_number.is_some());
+            if was_overtaken
                 && !arrival.is_connection_closed
                 && is_bug_planted("close_within_transit_ignored")
             {
@@ -214,7 +215,7 @@ fn describe_command(
             }
             ForwardedWrite {
                 arrival: encode_arrival(server.start_time, arrival),
-                was_overtaken: write.was_overtaken,
+                was_overtaken,
                 inherited: write.inherited.filter(|_| write.is_expiry),
             }
         }),

@@ -29,7 +29,8 @@ pub(super) const ACCEPTANCE_WINDOW_BYTES: usize = 256 * 1024;
 
 pub(crate) struct WriteState {
     pub arrival: Arrival,
-    pub was_overtaken: bool,
+    /// Present if it was overtaken: the number of checks for a close that had finished by then.
+    pub awaited_check_number: Option<u16>,
     pub is_expiry: bool,
     /// That of the connection's previous write, if this one directly follows it on the same key.
     pub inherited: Option<AdmissionResult>,

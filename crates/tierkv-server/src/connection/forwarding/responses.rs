@@ -229,13 +229,13 @@ impl Forwarder {
                 server.links.record_epoch(server.slot_map.get_namespace(command.slot), epoch);
                 refusal = Refusal::Retry;
             }
-            (Refusal::Overtaken { needs_hold }, Some(write)) => {
+            (Refusal::Overtaken { hold_cause }, Some(write)) => {
                 record_probe("server.forwarded_write_overtaken");
                 state.gate.request_overtaken_write_check(write.arrival, write.is_continuation());
-                if needs_hold {
-                    state.gate.request_hold(write.arrival);
+                if let Some(cause) = hold_cause {
+                    state.gate.request_hold(write.arrival, cause);
                 }
-                write.was_overtaken = true;
+                write.awaited_check_number = Some(state.gate.get_finished_check_count());
             }
             _ => {}
         }

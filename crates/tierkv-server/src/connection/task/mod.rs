@@ -129,7 +129,11 @@ impl<T: Transport> Connection<T> {
             let mut has_progress = self.poll_input(context);
             let is_check_postponed = self.session.write_gate.needs_close_check()
                 && (has_progress
-                    || !self.reader.try_check_for_close(&self.transport, &mut self.session));
+                    || !self.reader.try_check_for_close(
+                        &self.transport,
+                        &mut self.session,
+                        &mut self.output,
+                    ));
             has_progress |= self.start_commands(context);
             has_progress |= self.session.write_gate.needs_close_check() && !is_check_postponed;
             self.report_abandoned_write();
@@ -145,7 +149,9 @@ impl<T: Transport> Connection<T> {
             has_progress |= self.session.reply_gate.poll_wait(context);
             has_progress |= self.runner.poll_waits(context, &mut self.session);
             let has_write = self.session.write_gate.has_unanswered_write(&self.session.replies);
+            let old_output_bytes = self.output.get_queue().get_length();
             has_progress |= self.release_replies();
+            self.retain_probe_bytes(old_output_bytes);
             has_progress |= !self.try_withhold_output(has_write) && self.poll_output(context);
             if has_progress {
                 continue;
@@ -182,7 +188,7 @@ impl<T: Transport> Connection<T> {
         let input_bytes = self.get_input_size_bytes();
         let get_budget = |session: &Session| Budget {
             limits: get_limits(session, &self.reservation, input_bytes),
-            unsent_bytes: self.output.get_queue().get_length(),
+            unsent_bytes: self.output.get_unsent_bytes(),
         };
         self.runner.start_commands(
             context,
@@ -252,9 +258,7 @@ impl<T: Transport> Connection<T> {
         let stall = self.runner.get_stall();
         if self.session.is_closing {
             self.reader.discard_input();
-        } else if stall == Stall::Commands
-            && self.reader.has_read_ahead(&self.session, self.is_memory_scarce())
-        {
+        } else if stall == Stall::Commands && self.reader.has_read_ahead(&self.session) {
             self.reader.pause_reading(&self.transport, &self.session);
             return false;
         }
@@ -332,6 +336,16 @@ impl<T: Transport> Connection<T> {
     fn may_have_waiting_write(&self) -> bool {
         self.session.write_gate.has_had_write()
             && (self.reader.get_length() > 0 || self.is_forwarding())
+    }
+
+    #[inline]
+    fn retain_probe_bytes(&mut self, old_output_bytes: usize) {
+        let is_needed = self.may_have_waiting_write()
+            && !self.session.is_closing
+            && self.reader.may_need_probe_bytes()
+            && !is_bug_planted("no_probe_bytes");
+        let has_new_replies = self.output.get_queue().get_length() > old_output_bytes;
+        self.output.retain_probe_bytes(is_needed, has_new_replies);
     }
 
     /// Writes once, and returns whether the stream took any bytes.

@@ -142,6 +142,7 @@ impl<T: Transport> Connection<T> {
             || self.has_refusals()
             || self.has_found_no_owner()
             || self.get_write_resume_time().is_some()
+            || self.output.get_probe_deadline().is_some()
             || self.is_waiting_for_client()
             || self.has_large_transaction();
         if has_deadline { self.poll_deadlines(context) } else { Ok(self.poll_idle_timer(context)) }
@@ -250,6 +251,7 @@ impl<T: Transport> Connection<T> {
             || self.check_write_gate(&mut schedule)
             || self.check_partition()
             || resume_time.is_some_and(|time| schedule.check_deadline(time))
+            || self.output.get_probe_deadline().is_some_and(|time| schedule.check_deadline(time))
         {
             return Ok(true);
         }

@@ -158,7 +158,7 @@ impl Session {
             write: (access.is_write()).then(|| {
                 Box::new(WriteState {
                     arrival: batch.arrival,
-                    was_overtaken: false,
+                    awaited_check_number: None,
                     is_expiry,
                     inherited,
                 })

@@ -1,0 +1,40 @@
+# An abandoned long pipeline restores deleted keys
+
+- ID: 0.3/history-1, 0.3/history-2
+- State: fixed, apart from the two cases under Cost
+- Found by: an independent model tester
+- Test: `crates/tierkv-server/tests/server/abandoned_backlogs.rs`; the model `backlog_checks.rs`
+
+## Symptom
+
+A client streamed `SET`s until its socket was full, timed out, closed, and deleted the keys on another connection. All of them returned. That needed no fault, on a direct connection or behind the shipped haproxy.
+
+## Cause
+
+The close was behind unread input. The check for it passed once 4 MiB were buffered, although earlier checks could have read that input before the close. It also passed when memory was too scarce to read.
+Behind haproxy, the 4 MiB did not cover its two sockets, and the stream's own replies made its writes look too recent for a hold.
+
+## Fix
+
+Rule A9. A closed socket answers output with a reset, so the write waits until later output is acknowledged. A backfill may be owed none at that moment, so its connection keeps back the last bytes of earlier replies.
+No byte of the write's own reply is sent early.
+
+haproxy acknowledges that output itself. It resets the node's connection only after it has written its buffered input, which needs room in its send buffer. So a hold sends a byte, waits for the client's reset to reach the proxy, reads 4 MiB, and waits again.
+
+A check now takes long enough for another write to overtake. A write that is overtaken again therefore reserves its slot, on the owner's own connections too.
+
+These were argued, not built:
+
+- A larger byte limit fails behind the next proxy.
+- TCP's urgent byte would be output that the application never sees, but a second one turns an unread first one into data.
+- Refusing every write without evidence fails an ordinary backfill on a busy node with little memory, because evicted writes count as conflicts.
+
+## Cost
+
+In a backlog, each conflict waits for an acknowledgement. It waits 250 ms if it is a delete, or the backlog is 4 s old; a second conflict on the same write delays the slot's other writes as long. The last reply of a commit can be 500 ms late.
+Each hold buffers 4 MiB more. A write behind a delete of its key gets `UNAVAILABLE` if that exceeds 64 MiB or the client buffers.
+
+Two cases remain, both only while the client buffers are over half full or the connection has buffered 32 MiB:
+
+- Behind a proxy, a backlog can replace a later overwrite, or undo a delete that the owner has evicted from its table.
+- The first writes of a pipeline that is owed no output can replace an overwrite that the owner has evicted.
