@@ -138,15 +138,6 @@ impl Command {
         matches!(self.group, "sortedset" | "set" | "list")
     }
 
-    /// Returns whether the command can change the keys that it names.
-    #[inline]
-    pub fn is_write(&self) -> bool {
-        self.kind == CommandKind::Write
-            || matches!(self.id, CommandId::Erase | CommandId::Import)
-            || matches!(self.id, CommandId::Eval | CommandId::EvalSha)
-            || self.is_unblock()
-    }
-
     /// Returns whether the command runs a script, which may use any key in the slot of its keys.
     #[inline]
     pub fn is_script(&self) -> bool {

@@ -26,6 +26,7 @@ mod score;
 mod script_call;
 mod table;
 mod used_expiry;
+mod write_effect;
 
 pub use arguments::{ArgumentBuffer, Arguments, OwnedArguments};
 pub use command::{Command, CommandKind, KeyRange, Role};
@@ -45,3 +46,4 @@ pub use scan::{ScanOptions, write_scan_header};
 pub use score::{format_score, parse_score};
 pub use script_call::{MAX_SCRIPT_BYTES, ScriptCall};
 pub use table::{COMMANDS, CommandId};
+pub use write_effect::{WriteEffect, WriteKind};

@@ -16,7 +16,9 @@ const EXPIRY_CHANGED: i64 = 1;
 const FIELD_DELETED: i64 = 2;
 
 /// Splits `[option ...] FIELDS count field ...` into the options and the clause from `count` on.
-fn split_options(arguments: Arguments<'_>) -> CommandResult<(Arguments<'_>, Arguments<'_>)> {
+pub(crate) fn split_options(
+    arguments: Arguments<'_>,
+) -> CommandResult<(Arguments<'_>, Arguments<'_>)> {
     let index = arguments.iter().position(|argument| argument.eq_ignore_ascii_case(b"fields"));
     let index = index
         .filter(|index| index + 1 < arguments.len())

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::task::Context;
 
 use tierkv_cluster::RoundTicket;
-use tierkv_commands::CommandKind;
+use tierkv_commands::{CommandKind, WriteKind};
 use tokio::time::Instant;
 
 use super::COMMANDS_PER_STEP;
@@ -23,7 +23,6 @@ use super::reader::Reader;
 use super::request_batch::RequestBatch;
 use super::transport::{PeerState, Transport};
 use super::write_gate::MAX_CONTINUATION_COUNT;
-use super::write_kind::WriteKind;
 use super::write_scheduler::ReplyTurn;
 use crate::handlers::{Flow, Session};
 use crate::monitoring::CommandLabel;

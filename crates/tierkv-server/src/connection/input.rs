@@ -7,15 +7,15 @@ use std::task::{Context, Poll};
 use smallvec::SmallVec;
 use tierkv_commands::{
     Arguments, Command, CommandError, CommandId, CommandKind, Frame, ProtocolError, RequestLimits,
-    RequestParser, Role, find_command, resolve_command,
+    RequestParser, Role, WriteEffect, WriteKind, find_command, resolve_command,
 };
 use tierkv_format::{Key, KeyHasher, Position};
 use tokio::io::AsyncRead;
 
 use super::cpu_prefetch::CpuPrefetcher;
 use super::request_batch::RequestBatch;
-use super::write_kind::WriteKind;
 use crate::buffer_pool::BufferPool;
+use crate::server::Server;
 
 const INITIAL_CAPACITY: usize = 4 * 1024;
 /// The buffer of a busy connection grows to this size, so that one read takes many requests.
@@ -60,10 +60,25 @@ impl<'a> Request<'a> {
         Some(self.frame).filter(|frame| is_parsed && frame[0] == b'*')
     }
 
+    /// Returns `None` unless the command writes.
+    #[inline]
+    pub fn get_write_effect(&self, server: &Server) -> Option<WriteEffect> {
+        self.command
+            .get_write_effect(self.arguments, || self.batch.get_time(&server.engine).latest_ms)
+    }
+
     pub fn hash_keys(self, hasher: KeyHasher) -> impl Iterator<Item = Key<'a>> {
         let other_keys = self.command.get_keys(self.arguments).skip(1);
         self.first_key.into_iter().chain(other_keys.map(move |key| hasher.hash_key(key)))
     }
+}
+
+/// Returns the kind of a request that may write, or of the command that it wraps in `ONCE`.
+#[inline]
+pub(crate) fn find_write_kind(command: &Command, arguments: Arguments<'_>) -> WriteKind {
+    let name = (command.id == CommandId::Once).then(|| arguments.iter().nth(3));
+    let command = name.flatten().and_then(find_command).unwrap_or(command);
+    command.get_write_kind().unwrap_or(WriteKind::Store)
 }
 
 #[derive(Clone, Copy)]
@@ -334,7 +349,7 @@ impl Input {
     /// Returns whether the next request has been parsed, and deletes.
     pub fn is_delete_next(&self) -> bool {
         let command = self.window.get(self.next_index).and_then(|request| request.command);
-        command.is_some_and(|command| WriteKind::from_command(command.id) == WriteKind::Delete)
+        command.is_some_and(|command| command.get_write_kind() == Some(WriteKind::Delete))
     }
 
     /// Describes the first request of a filled window, if it may write.
@@ -346,7 +361,7 @@ impl Input {
         let (first_position, request_bytes) = (*first_position, frame.get_length());
         let arguments = self.parser.get_arguments(*frame, &self.buffer[self.start..]);
         Some(NextWrite {
-            kind: WriteKind::from_request(command.id, arguments),
+            kind: find_write_kind(command, arguments),
             first_position,
             request_bytes,
             following_bytes: self.get_length() - request_bytes,

@@ -4,10 +4,10 @@
 
 use std::sync::Arc;
 
-use tierkv_commands::{Arguments, Command, CommandId, CommandKind, Role};
+use tierkv_commands::{Arguments, Command, CommandId, CommandKind, Role, WriteKind};
 
 use super::{HandlerResult, Refusal, Session, get_keyword, import, refuse_subcommand};
-use crate::connection::{ReplyQueue, Request, WriteKind};
+use crate::connection::{ReplyQueue, Request};
 use crate::security::{
     AuditEvent, AuditLog, Denial, KeyDigest, KeyRights, PendingEvent, Urgency, User, UserRole,
     list_erased_keys,
@@ -135,7 +135,7 @@ impl Session {
     #[inline(never)]
     pub(super) fn try_acquire_tokens(&mut self, request: &Request<'_>) -> bool {
         let command = request.command;
-        let urgency = if WriteKind::from_command(command.id) == WriteKind::Expiry {
+        let urgency = if command.get_write_kind() == Some(WriteKind::Expiry) {
             Urgency::Expiry
         } else if command.role == Role::Write
             || command.id == CommandId::Multi

@@ -107,7 +107,7 @@ impl Session {
         if !transaction.is_aborted {
             let script = &mut transaction.script;
             if request.command.id != CommandId::Once {
-                script.add_command(request, server.key_hasher)?;
+                script.add_command(request, server)?;
             } else if request.arguments.len() == 3 && script.is_empty() {
                 script.set_request_id(request)?;
             } else {

@@ -64,6 +64,37 @@ async fn write_whose_close_arrives_within_the_hold_undoes_no_kind_of_delete() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn every_command_that_removes_data_starts_a_hold() {
+    let cases: [(&str, &[&str]); 5] = [
+        ("SET key 1", &["EXPIRE key 0", "PEXPIREAT key 1", "GETEX key PXAT 1", "SET key 1 EXAT 1"]),
+        ("SET key 1", &["BITOP OR key {key}2", "MULTI;INCR key;EXPIRE key -1;EXEC"]),
+        (
+            "HSET key field 1",
+            &[
+                "HEXPIRE key 0 FIELDS 1 field",
+                "HGETEX key PXAT 1 FIELDS 1 field",
+                "HSETEX key PXAT 1 FIELDS 1 field 1",
+            ],
+        ),
+        (
+            "SADD key 1",
+            &["SMOVE key {key}2 1", "SINTERSTORE key {key}2", "ZUNIONSTORE key 1 {key}2"],
+        ),
+        ("RPUSH key 1", &["LMOVE key {key}2 LEFT LEFT", "ONCE key id RPOPLPUSH key {key}2"]),
+    ];
+    for (write, removals) in cases {
+        for removal in removals {
+            let node = start_single_node(ServerConfig::default()).await;
+            node.connect().call(write).await;
+            let client = open_idle_connection(&node, Port::Proxy).await;
+            let replies = node.connect().run_pipeline(&Vec::from_iter(removal.split(';'))).await;
+            assert!(replies.iter().all(|reply| !reply.starts_with('-')), "{replies:?}");
+            assert!(!is_key_restored(&node, client, &[write]).await, "{removal}");
+        }
+    }
+}
+
 /// The node reads the last write only after it has answered the first commands.
 #[tokio::test(start_paused = true)]
 async fn replies_do_not_date_a_write_that_waited_in_the_socket() {
@@ -120,6 +151,7 @@ async fn waiting_client_is_held_once_and_only_behind_a_delete_in_its_idle_time()
             (&["DEL key"], true, 0),
             (&["DEL other", "SET key 1"], false, 0),
             (&increment, false, 0),
+            (&["SET key 1 EX 100", "EXPIREAT key 99999999999"], false, 0),
         ] {
             let node = start_single_node(ServerConfig::default()).await;
             let mut client = open_idle_connection(&node, port).await;

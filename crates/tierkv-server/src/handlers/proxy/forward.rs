@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
+use tierkv_commands::WriteKind;
 use tierkv_format::{Position, SLOT_COUNT};
 
 use super::split::Parts;
 use crate::connection::{
-    AdmissionResult, Merge, Part, Rejection, RemoteWatch, Request, RequestBatch, WriteKind,
-    WriteState,
+    AdmissionResult, Merge, Part, Rejection, RemoteWatch, Request, RequestBatch, WriteState,
 };
 use crate::handlers::write::reject_write;
 use crate::handlers::{Flow, HandlerResult, Session, Wait};

@@ -7,7 +7,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use tierkv_cache::Guard;
-use tierkv_commands::{CommandError, CommandId, CommandKind, KeyRange, Role};
+use tierkv_commands::{CommandError, CommandId, CommandKind, KeyRange, Role, WriteKind};
 use tierkv_format::key::get_position_slot;
 use tierkv_runtime::instrument::is_bug_planted;
 
@@ -17,7 +17,7 @@ use self::split::{
 };
 use super::transaction::{OpenTransaction, check_size, get_watch_size_bytes};
 use super::{Flow, HandlerResult, Refusal, Session, Wait, get_common_slot, get_keyword};
-use crate::connection::{Forwarder, Merge, RemoteWatch, Request, WriteKind};
+use crate::connection::{Forwarder, Merge, RemoteWatch, Request, find_write_kind};
 use crate::pipeline::Access;
 use crate::worker::Port;
 
@@ -74,8 +74,7 @@ impl Session {
         let Some(key) = request.first_key.filter(|_| command.id != CommandId::Watch) else {
             return self.start_unkeyed_command(request);
         };
-        let kind =
-            (command.role == Role::Write).then(|| WriteKind::from_request(command.id, arguments));
+        let kind = (command.role == Role::Write).then(|| find_write_kind(command, arguments));
         let access = match (command.kind, command.role) {
             (CommandKind::Read, _) => Access::PlainRead,
             (_, Role::Write)
