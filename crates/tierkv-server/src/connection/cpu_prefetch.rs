@@ -39,6 +39,7 @@ impl CpuPrefetcher<'_> {
         }
         for &position in written_positions {
             self.server.recent_writes.prefetch_bucket(position);
+            self.server.recent_writes.slots.prefetch_slot(get_position_slot(position));
             self.find_namespace(position).inspect(|namespace| namespace.prefetch_write_state());
         }
         for &position in positions {

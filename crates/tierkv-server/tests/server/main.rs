@@ -1,6 +1,7 @@
 //! Tests of the server with the real engine and cluster, on an in-memory store and peer network.
 
 mod abandoned_backlogs;
+mod abandoned_scripts;
 mod abandoned_writes;
 mod access_rules;
 mod admission;

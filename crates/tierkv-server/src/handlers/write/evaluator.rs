@@ -175,6 +175,10 @@ pub(super) struct Evaluator {
 }
 
 impl Evaluator {
+    pub fn has_used_undeclared_key(&self) -> bool {
+        self.earlier_runs.has_undeclared_key
+    }
+
     pub fn evaluate(&mut self, transaction: &mut Transaction) -> Vec<u8> {
         let mut reply = Vec::new();
         let pool = self.reply_memory.as_ref().map(|memory| &memory.pool);

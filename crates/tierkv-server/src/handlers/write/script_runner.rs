@@ -1,5 +1,6 @@
 //! Runs Lua scripts on a transaction, and decides which commands and keys they may use (U1, U2).
 
+use smallvec::SmallVec;
 use tierkv_commands::{Arguments, Command, CommandId, CommandKind, ReplyWriter};
 use tierkv_engine::WriteError;
 use tierkv_lua::{Budget, Host, MAX_STEP_COUNT, Outcome, run_script};
@@ -20,6 +21,8 @@ const MAX_TOTAL_STEP_COUNT: u64 = 2 * MAX_STEP_COUNT;
 const MAX_UNDECLARED_BYTES: usize = 8 << 20;
 const LOAD_OVERHEAD_BYTES: usize = 512;
 const SAVEPOINT_STEPS_PER_KEY: u64 = 10;
+/// For the order of abandoned writes, further keys count as undeclared (A10).
+const MAX_COMPARED_KEY_COUNT: usize = 32;
 const UNDECLARED_KEYS_ERROR: &str =
     "the script uses too many keys that it does not declare; pass them in KEYS";
 
@@ -30,6 +33,7 @@ pub(super) struct EarlierRuns {
     step_count: u64,
     undeclared_bytes: usize,
     has_logged_refusal: bool,
+    pub has_undeclared_key: bool,
 }
 
 /// Runs the scripts of one run of a request, which share their limits.
@@ -40,6 +44,7 @@ pub(crate) struct ScriptRunner<'a> {
     /// Only the first refusal of a request is logged.
     has_logged_refusal: bool,
     erasure: Option<AuditEvent>,
+    has_undeclared_key: bool,
 }
 
 impl<'a> ScriptRunner<'a> {
@@ -50,6 +55,7 @@ impl<'a> ScriptRunner<'a> {
             undeclared_bytes: 0,
             has_logged_refusal: false,
             erasure: None,
+            has_undeclared_key: false,
         }
     }
 
@@ -58,7 +64,8 @@ impl<'a> ScriptRunner<'a> {
         scripts: &'a Scripts,
         earlier: &EarlierRuns,
     ) -> Result<Self, &'static str> {
-        let EarlierRuns { run_count, step_count, undeclared_bytes, has_logged_refusal } = *earlier;
+        let EarlierRuns { run_count, step_count, undeclared_bytes, has_logged_refusal, .. } =
+            *earlier;
         if run_count >= MAX_RUN_COUNT
             || step_count > MAX_TOTAL_STEP_COUNT
             || undeclared_bytes > MAX_UNDECLARED_BYTES
@@ -74,6 +81,7 @@ impl<'a> ScriptRunner<'a> {
         earlier.step_count += self.budget.get_step_count();
         earlier.undeclared_bytes = self.undeclared_bytes;
         earlier.has_logged_refusal = self.has_logged_refusal;
+        earlier.has_undeclared_key |= self.has_undeclared_key;
         self.erasure
     }
 
@@ -124,6 +132,8 @@ impl<'a> ScriptRunner<'a> {
             undeclared_bytes: &mut self.undeclared_bytes,
             has_logged_refusal: &mut self.has_logged_refusal,
             erased_keys: Vec::new(),
+            declared_keys: command.get_keys(arguments).take(MAX_COMPARED_KEY_COUNT).collect(),
+            has_undeclared_key: &mut self.has_undeclared_key,
         };
         let outcome = run_script(call, &mut host, &mut self.budget, writer);
         if outcome != Outcome::Failed && !host.erased_keys.is_empty() {
@@ -145,6 +155,8 @@ struct ScriptHost<'a, 'k, 't> {
     has_logged_refusal: &'a mut bool,
     /// Empty without an audit log.
     erased_keys: Vec<KeyDigest>,
+    declared_keys: SmallVec<[&'a [u8]; 4]>,
+    has_undeclared_key: &'a mut bool,
 }
 
 impl Host for ScriptHost<'_, '_, '_> {
@@ -194,6 +206,8 @@ impl Host for ScriptHost<'_, '_, '_> {
             return Some(0);
         }
         let keyspace = self.keyspace.as_mut()?;
+        *self.has_undeclared_key = *self.has_undeclared_key
+            || command.get_keys(arguments).any(|key| !self.declared_keys.contains(&key));
         if command.needs_old_value(arguments) {
             for key in command.get_keys(arguments) {
                 let hashed_key = keyspace.hash_key(key);

@@ -1,6 +1,7 @@
 //! Submits a request to its namespace, and queues the reply under the condition that releases it.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use tierkv_cluster::NamespaceGuard;
 use tierkv_commands::Protocol;
@@ -99,12 +100,18 @@ impl Submitter<'_> {
     #[inline(never)]
     pub fn submit_script(&mut self, slot: u16, script: Script, permit: Option<WritePermit<'_>>) {
         let namespace = self.guard.get_namespace();
-        let Submission { request, positions, reply } =
+        let Submission { request, positions, reply, has_undeclared_key } =
             script.into_submission(&self.worker.server, namespace, slot, self.protocol);
         let size_bytes = request.size_bytes;
         let admission = permit.as_ref().map_or(Admission::Continued, |permit| permit.admission);
         let ticket = namespace.submit_with_admission(request, admission);
-        if let Some(permit) = permit.filter(|_| !ticket.is_queue_full()) {
+        if let Some(mut permit) = permit.filter(|_| !ticket.is_queue_full()) {
+            // A script that waits for a load chooses its keys later.
+            if !ticket.is_loading()
+                && has_undeclared_key.is_some_and(|flag| !flag.load(Ordering::Relaxed))
+            {
+                permit.limit_to_declared_keys();
+            }
             self.write_gate.record_submission(permit);
         }
         self.queue_reply(ticket, &positions, size_bytes, reply);

@@ -1,0 +1,26 @@
+# Abandoned writes are not ordered against the undeclared keys of a script
+
+- ID: 0.3/history-3, 0.3/history-12, 0.3/stress-3
+- State: fixed
+- Found by: two independent model testers, and a code review
+- Test: `crates/tierkv-server/tests/server/abandoned_scripts.rs`
+
+## Symptom
+
+An abandoned `SET` restored a key that a script had deleted without naming it in `KEYS`. Likewise, an abandoned script restored a deleted key that it did not declare. Both happened on direct connections.
+
+## Cause
+
+The write gate checked and recorded only the declared keys.
+
+## Fix
+
+Rule A10. Each slot has the times of its latest write, delete and script with unknown keys, under a lock that every write holds until it is queued. A script checks the first two, and every other write the third.
+
+Recording the keys at evaluation would be too late for a script that waits for a load. But a script that has already run under that lock, on its declared keys alone, is recorded by key. Otherwise every script would hold the other writes of its slot.
+A read of an undeclared key counts too, because a script can skip a delete when it finds no key.
+
+## Cost
+
+A script on an idle connection waits 250 ms if any key of its slot was deleted meanwhile, and every other script counts as a delete. A closed connection's script is refused after any later write to its slot.
+Each write takes one more lock, and a node 1 MiB. The CPU time was not measured.
