@@ -1,5 +1,7 @@
 # Entry connections after a rolling restart
 
+The closes that this entry chose [were removed](bugs/rebalancing-closes-busy-connections.md) after 0.3.0.
+
 ## Problem
 
 A load balancer moves no established connection. After a rolling restart of 0.2.0 behind haproxy, 30 long-lived connections were spread 19, 11 and 0, so one node forwarded 1.9 times its share.

@@ -6,7 +6,6 @@
 mod buffer_pool;
 mod config;
 mod connection;
-mod entry_balance;
 mod failure;
 mod handlers;
 mod link;

@@ -24,7 +24,6 @@ use crate::connection::{
     LoadLimit, PollMonitor, ReadScheduler, RecentWrites, SlotReservations, WriteScheduler,
     create_commit_window,
 };
-use crate::entry_balance::{EntryConnections, balance_entry_connections};
 use crate::handlers::ClientInfo;
 use crate::link::{LinkDriver, LinkState, LinkTable, PlainBackend, accept_links, probe_peer};
 use crate::monitoring::{
@@ -63,7 +62,6 @@ pub struct Server {
     pub(crate) client_memory: MemoryPool,
     pub(crate) recent_writes: RecentWrites,
     pub(crate) links: LinkState,
-    pub(crate) entry_connections: Mutex<EntryConnections>,
     /// Orders the fetches that wait for room in the queue of the SSD.
     pub(crate) load_queue: tokio::sync::Mutex<()>,
     pub(crate) load_limit: Arc<LoadLimit>,
@@ -128,7 +126,6 @@ impl Server {
             refused_connection_count: AtomicU64::new(0),
             last_client_id: AtomicU64::new(0),
             clients: Mutex::default(),
-            entry_connections: Mutex::default(),
             read_history: Mutex::default(),
             recent_interval: Mutex::default(),
             key_sampler: KeySampler::default(),
@@ -138,9 +135,6 @@ impl Server {
             settings: SettingsState::new(std::mem::take(&mut config.settings)),
             config,
         });
-        server
-            .env
-            .spawn_detached(TaskClass::Control, balance_entry_connections(Arc::downgrade(&server)));
         server.env.spawn_detached(TaskClass::Control, sample_statistics(Arc::downgrade(&server)));
         server
     }

@@ -7,7 +7,6 @@ mod slot_health;
 mod usage;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -34,7 +33,6 @@ pub(crate) struct ClientState {
     clears: flush::Clears,
     liveness: redirect::LivenessCache,
     estimate_cache: usage::EstimateCache,
-    entry_connection_count: AtomicU64,
 }
 
 impl ClientState {
@@ -53,7 +51,6 @@ impl ClientState {
             clears: Default::default(),
             liveness: Default::default(),
             estimate_cache: Default::default(),
-            entry_connection_count: Default::default(),
         }
     }
 }

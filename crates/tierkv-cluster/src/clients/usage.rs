@@ -1,7 +1,6 @@
-//! The key and connection counts of other nodes, for `INFO` and for the balance of entry nodes.
+//! The key counts of other nodes, for `INFO`.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -22,10 +21,7 @@ const MAX_SAMPLED_PEER_COUNT: usize = 64;
 pub(super) type EstimateCache = tokio::sync::Mutex<Option<(KeyEstimate, Instant)>>;
 
 pub(crate) fn measure_usage(clients: &ClientState) -> NodeUsage {
-    NodeUsage {
-        keys: ClientSupport(clients).estimate_owned_keys(),
-        entry_connection_count: clients.entry_connection_count.load(Ordering::Relaxed),
-    }
+    NodeUsage { keys: ClientSupport(clients).estimate_owned_keys() }
 }
 
 impl ClientSupport<'_> {
@@ -48,7 +44,7 @@ impl ClientSupport<'_> {
         {
             return estimate;
         }
-        let peers = self.sample_peers(|_| true);
+        let peers = self.sample_peers();
         let mut parts = Vec::from_iter(self.fetch_usages(&peers).await.map(|usage| usage.keys));
         parts.push(self.estimate_owned_keys());
         let namespace_count = u64::from(self.0.node.slot_map.get_namespace_count());
@@ -65,21 +61,10 @@ impl ClientSupport<'_> {
         estimate
     }
 
-    /// Publishes the number of connections whose commands this node forwards.
-    pub fn set_entry_connection_count(self, count: usize) {
-        self.0.entry_connection_count.store(count as u64, Ordering::Relaxed);
-    }
-
-    /// Returns the counts of those of `node_ids` that answer.
-    pub async fn fetch_entry_connection_counts(self, node_ids: &[&str]) -> Vec<usize> {
-        let peers = self.sample_peers(|peer| node_ids.contains(&&*peer.node_id));
-        self.fetch_usages(&peers).await.map(|usage| usage.entry_connection_count as usize).collect()
-    }
-
-    fn sample_peers(self, filter: impl Fn(&Member) -> bool) -> Vec<Arc<Member>> {
+    fn sample_peers(self) -> Vec<Arc<Member>> {
         // This feature and the request were added in the same release.
         let peers = self.0.membership.list_peers(|peer| {
-            peer.is_live() && peer.supported_features.contains(Feature::Collections) && filter(peer)
+            peer.is_live() && peer.supported_features.contains(Feature::Collections)
         });
         self.0.node.sample(peers, MAX_SAMPLED_PEER_COUNT)
     }

@@ -61,6 +61,5 @@ pub struct KeyEstimate {
 pub(crate) struct NodeUsage {
     #[prost(message, required, tag = 1)]
     pub keys: KeyEstimate,
-    #[prost(uint64, tag = 2)]
-    pub entry_connection_count: u64,
+    // 0.3.0 sends a count of connections with tag 2.
 }

@@ -91,3 +91,19 @@ async fn drain_does_not_take_a_pause_inside_a_pipeline_for_its_end() {
         assert_eq!(replies, [CLOSED; 2], "pauses of {pause:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn restart_of_a_peer_closes_no_connection() {
+    let deployment = Deployment::default();
+    let [entry, _other, restarted] = deployment.start_nodes().await;
+    sleep(Duration::from_secs(3)).await;
+    restarted.cluster.shut_down().await;
+    drop(restarted);
+    let mut clients = Vec::from_iter((0..10).map(|_| entry.connect_to_port(Port::Proxy)));
+    sleep(Duration::from_secs(5)).await;
+    let _restarted = deployment.start_node(2).await;
+    sleep(Duration::from_secs(90)).await;
+    for client in &mut clients {
+        assert_eq!(client.call("PING").await, "+PONG");
+    }
+}

@@ -16,7 +16,6 @@ mod delayed_writes;
 mod delete_holds;
 mod diagnosis;
 mod draining;
-mod entry_balance;
 mod erase_blocks;
 mod erasure;
 mod expiry;

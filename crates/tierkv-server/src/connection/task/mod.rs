@@ -1,7 +1,6 @@
 //! The task of one client connection, which alternates between its input, its commands and its output.
 
 mod pipeline_refusal;
-mod rebalance;
 mod timers;
 
 use std::future::poll_fn;
@@ -16,7 +15,6 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, timeout};
 
 use self::pipeline_refusal::PipelineRefusal;
-use self::rebalance::Rebalance;
 use self::timers::Timers;
 use super::batch_runner::{BatchRunner, Budget, Stall};
 use super::forwarding::ConnectionState;
@@ -25,7 +23,6 @@ use super::limits::{DEFAULT_LIMITS, Limits, REDUCED_LIMITS, RESTRICTED_LIMITS, s
 use super::output::Output;
 use super::reader::Reader;
 use super::{LoadGate, PeerState, Transport, resize_reservation};
-use crate::entry_balance::EntryRegistration;
 use crate::failure::Failure;
 use crate::handlers::Session;
 use crate::monitoring::{ClientLabel, CommandLabel};
@@ -45,8 +42,6 @@ pub(crate) struct Connection<T> {
     runner: BatchRunner,
     session: Session,
     output: Output,
-    /// Absent on the direct port.
-    rebalance: Option<Rebalance>,
     /// Present once the client has closed the connection with an unanswered write.
     abandonment_token: Option<Arc<()>>,
     /// Present once no further command runs.
@@ -74,8 +69,6 @@ impl<T: Transport> Connection<T> {
             reader: Reader::new(&transport, connect_time),
             transport,
             output: Output::default(),
-            rebalance: (port != Port::Cluster)
-                .then(|| Rebalance::new(EntryRegistration::new(worker.server.clone()))),
             abandonment_token: None,
             pipeline_refusal: None,
             timers: Timers::new(&worker.server, session.write_gate.get_incarnation()),

@@ -23,12 +23,12 @@ const MAX_REDIRECT_REPETITION: Duration = Duration::from_millis(500);
 /// repetition ends as soon as the socket is empty.
 const MAX_EXTENDED_REPETITION: Duration = Duration::from_secs(3);
 /// A draining node closes a connection that has sent no command for this long.
-pub(super) const DRAIN_IDLE_TIME: Duration = Duration::from_millis(500);
+const DRAIN_IDLE_TIME: Duration = Duration::from_millis(500);
 /// Before a close, a pause of this length counts as the end of a pipeline with writes. It covers two
 /// TCP retransmissions, or a client's thread that is descheduled.
 const CLOSE_PIPELINE_GAP: Duration = Duration::from_secs(1);
 /// A client library sends a pipeline in larger parts than this, except for the last one.
-pub(super) const MIN_PIPELINE_PART_BYTES: u64 = 4096;
+const MIN_PIPELINE_PART_BYTES: u64 = 4096;
 /// Replaces `client_timeout` for a connection that exceeds its share of scarce client buffers, or has
 /// filled its own.
 const EVICTION_TIMEOUT: Duration = Duration::from_secs(1);
@@ -126,12 +126,6 @@ impl<T: Transport> Connection<T> {
             let _ = self.timers.drain_signal.as_mut().poll(context);
             let _ = self.timers.incarnation_end_signal.as_mut().poll(context);
             self.timers.revocation_signal = None;
-            self.rebalance
-                .iter()
-                .for_each(|state| state.registration.register_waker(context.waker()));
-        }
-        if self.poll_rebalance(context) {
-            return Ok(true);
         }
         self.poll_revocation(context);
         let session = &self.session;
