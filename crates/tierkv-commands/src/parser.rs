@@ -238,7 +238,7 @@ fn parse_bulk(
     }
 }
 
-enum Length {
+pub(crate) enum Length {
     Complete { value: i64, end: usize },
     Partial,
     Invalid,
@@ -246,7 +246,7 @@ enum Length {
 
 /// Parses the decimal number and CRLF at `offset`, with fast paths for one and two digits.
 #[inline(always)]
-fn parse_length(input: &[u8], offset: usize) -> Length {
+pub(crate) fn parse_length(input: &[u8], offset: usize) -> Length {
     match input.get(offset..offset + 4) {
         Some(&[ones @ b'0'..=b'9', b'\r', b'\n', _]) => {
             Length::Complete { value: i64::from(ones - b'0'), end: offset + 3 }

@@ -7,7 +7,7 @@ use std::task::{Context, Poll};
 use smallvec::SmallVec;
 use tierkv_commands::{
     Arguments, Command, CommandError, CommandId, CommandKind, Frame, ProtocolError, RequestLimits,
-    RequestParser, Role, WriteEffect, WriteKind, find_command, resolve_command,
+    RequestParser, RequestSkipper, Role, WriteEffect, WriteKind, find_command, resolve_command,
 };
 use tierkv_format::{Key, KeyHasher, Position};
 use tokio::io::AsyncRead;
@@ -116,6 +116,8 @@ pub(super) struct Input {
     prefetched_count: usize,
     /// The error that follows the requests in `window`.
     protocol_error: Option<ProtocolError>,
+    /// Present while the request at `start` is discarded.
+    skipper: Option<RequestSkipper>,
     /// This many bytes before the end of the input, a request is known to start.
     unscanned_bytes: usize,
     /// The latest read filled the buffer, so the socket probably holds more.
@@ -132,6 +134,7 @@ impl Input {
             next_index: 0,
             prefetched_count: 0,
             protocol_error: None,
+            skipper: None,
             unscanned_bytes: 0,
             is_streaming: false,
         }
@@ -180,6 +183,44 @@ impl Input {
         self.buffer.len() < self.buffer.capacity()
     }
 
+    /// Makes space for the rest of a request, after `may_grow` has refused to double the buffer.
+    #[cold]
+    pub fn make_request_space(&mut self, may_grow: impl FnOnce(usize, usize) -> bool) -> bool {
+        self.buffer.drain(..std::mem::take(&mut self.start));
+        let (capacity, added_bytes) = (self.buffer.capacity(), self.buffer.capacity() / 16);
+        if !self.has_space() && may_grow(capacity, capacity + added_bytes) {
+            self.buffer.reserve_exact(capacity + added_bytes - self.buffer.len());
+        }
+        self.has_space()
+    }
+
+    /// Discards the incomplete request that fills the buffer, and its remainder as that arrives. Returns false
+    /// for an inline request.
+    #[cold]
+    pub fn try_discard_request(&mut self) -> bool {
+        if self.buffer.get(self.start) != Some(&b'*') {
+            return false;
+        }
+        self.window.clear();
+        (self.next_index, self.parser) = (0, RequestParser::new(RequestLimits::DEFAULT));
+        self.skipper = Some(RequestSkipper::default());
+        self.skip_discarded_bytes();
+        self.buffer.drain(..std::mem::take(&mut self.start));
+        self.buffer.shrink_to(STREAMING_CAPACITY);
+        true
+    }
+
+    fn skip_discarded_bytes(&mut self) {
+        let Some(skipper) = &mut self.skipper else { return };
+        match skipper.skip_bytes(&self.buffer[self.start..]) {
+            Ok((byte_count, is_finished)) => {
+                self.start += byte_count;
+                self.skipper.take_if(|_| is_finished);
+            }
+            Err(error) => self.protocol_error = Some(error),
+        }
+    }
+
     /// Returns the number of bytes read; 0 at the end of the stream.
     #[inline]
     pub fn poll_read(
@@ -198,6 +239,9 @@ impl Input {
     /// Returns whether the input ends within a request. It parses the requests behind the window.
     #[cold]
     pub fn has_partial_request(&mut self) -> bool {
+        if self.skipper.is_some() {
+            return true;
+        }
         let mut parser = RequestParser::new(RequestLimits::DEFAULT);
         let window = &self.window[self.next_index..];
         let window_bytes: usize = window.iter().map(|request| request.frame.get_length()).sum();
@@ -317,8 +361,10 @@ impl Input {
             false => (RequestLimits::UNAUTHENTICATED, 1),
         };
         self.parser.set_limits(limits);
+        self.skip_discarded_bytes();
         let mut offset = self.start;
         while self.protocol_error.is_none()
+            && self.skipper.is_none()
             && offset < self.buffer.len()
             && self.window.len() < window_length
         {

@@ -58,7 +58,7 @@ impl Session {
         command_bytes.max(self.watched_keys.size_bytes) > SMALL_TRANSACTION_BYTES
     }
 
-    pub(super) fn abort_transaction(&mut self) {
+    pub(crate) fn abort_transaction(&mut self) {
         if let Some(transaction) = &mut self.transaction {
             **transaction = OpenTransaction { is_aborted: true, ..OpenTransaction::default() };
         }

@@ -72,6 +72,29 @@ async fn stalled_clients_are_closed_and_idle_ones_are_not() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn request_beyond_the_client_buffers_gets_an_error_and_its_pipeline_continues() {
+    let config = ServerConfig { client_buffer_bytes: 4 << 20, ..ServerConfig::default() };
+    let [fitting, large] = [3 << 20, 8 << 20].map(|size| format!("SET key {}", "v".repeat(size)));
+    for port in [tierkv_server::Port::Cluster, tierkv_server::Port::Proxy] {
+        let node = start_single_node(config.clone()).await;
+        let mut client = node.connect_to_port(port);
+        assert_eq!(client.call(&fitting).await, "+OK");
+        let steps = [
+            ("INCR count", ":1"),
+            (&*large, "-OOM"),
+            (&large, "-OOM"),
+            ("MULTI", "+OK"),
+            ("DEL key", "+QUEUED"),
+            (&large, "-OOM"),
+            ("EXEC", "-EXECABORT"),
+            ("INCR count", ":2"),
+            ("STRLEN key", ":3145728"),
+        ];
+        client.check_pipeline(&steps).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn client_buffers_stay_near_their_limit() {
     const LIMIT_BYTES: usize = 4 << 20;
     let node = start_single_node(ServerConfig {

@@ -260,15 +260,17 @@ impl<T: Transport> Connection<T> {
             return false;
         }
         let limits = if session.is_authenticated() { &DEFAULT_LIMITS } else { &RESTRICTED_LIMITS };
-        if !reader.make_space(limits, &mut self.reservation) {
+        if !reader.make_space(limits, &mut self.reservation, stall == Stall::Input) {
             if stall == Stall::Input {
                 record_probe("server.request_refused_for_memory");
                 session.replies.push_failure(CommandLabel::INVALID, Failure::ClientBuffersFull);
-                session.is_closing = true;
+                session.abort_transaction();
+                // After a close, a client would resend the applied writes of its pipeline.
+                session.is_closing = !(session.is_authenticated() && reader.try_discard_request());
                 session.replies.finish_batch(Instant::now(), session.worker.routes.get_ticket());
             }
             reader.pause_reading(transport, session);
-            return session.is_closing;
+            return stall == Stall::Input;
         }
         let is_between_bursts = reader.get_length() == 0 && !reader.is_streaming();
         if reader.poll_read(context, transport, session).is_pending() {
