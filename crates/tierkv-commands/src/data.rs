@@ -225,7 +225,6 @@ impl WriteContext<'_> {
             _ => self.keyspace.put_copy(key, Expiry { key_ms, ..record.get_expiry() }, record),
         }
         self.keyspace.record_edit(key, None);
-        self.keyspace.record_expiry_change(key, None, record.get_expiry_ms(), key_ms);
     }
 
     /// Converts a time argument to Unix milliseconds, refusing an argument below `minimum`.

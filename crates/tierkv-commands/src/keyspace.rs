@@ -113,9 +113,10 @@ impl dyn Keyspace + '_ {
             || self.admit_large_change(key)
     }
 
-    /// Call it when the expiry time of the existing `field`, or else of `key`, changes.
+    /// Call it when the expiry time of the existing `field`, or else of `key`, changes. A keyspace with
+    /// snapshots calls it itself for the key's time in each record that it stores.
     #[inline]
-    pub(crate) fn record_expiry_change(
+    pub fn record_expiry_change(
         &mut self,
         key: &[u8],
         field: Option<&[u8]>,
@@ -144,6 +145,11 @@ impl dyn Keyspace + '_ {
             }
         }
         Ok(())
+    }
+
+    /// Call it when a row with `expiry` replaces `key` as a whole. Its fields may have had longer TTLs.
+    pub(crate) fn record_replaced_fields(&mut self, key: &[u8], expiry: Expiry) {
+        self.record_expiry_change(key, None, None, expiry.earliest_field_ms);
     }
 
     pub(crate) fn record_move(&mut self, source_key: &[u8], destination_key: &[u8]) {

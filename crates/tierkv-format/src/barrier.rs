@@ -32,6 +32,9 @@ pub struct Barrier {
     /// The number of the last drop that it reflects.
     #[prost(uint64, tag = "10")]
     pub drop_number: u64,
+    /// The earliest expiry time in the rows that were ingested since, which have no restore entries (K7).
+    #[prost(uint64, optional, tag = "11")]
+    pub ingested_expiry_ms: Option<u64>,
 }
 
 impl Barrier {

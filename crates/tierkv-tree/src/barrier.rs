@@ -111,6 +111,17 @@ impl Tree {
         }
     }
 
+    /// Records in each barrier that `ingest` has committed data which expires at `expiry_ms` (K7).
+    pub(crate) fn record_ingested_expiry(&mut self, ingest: &IngestInfo, expiry_ms: u64) {
+        // The TTLs that a restore brings back have their entries for its snapshot and the earlier ones.
+        for barrier in
+            self.barriers.iter_mut().filter(|each| Some(each.batch) > ingest.snapshot_batch)
+        {
+            barrier.ingested_expiry_ms =
+                Some(barrier.ingested_expiry_ms.unwrap_or(u64::MAX).min(expiry_ms));
+        }
+    }
+
     /// Puts `new` on the side of each barrier that `old` was on.
     pub(crate) fn replace_excluded_runs(&mut self, old: &[Arc<Run>], new: &[Arc<Run>]) {
         let is_old = |id: &u64| old.iter().any(|run| run.id == *id);

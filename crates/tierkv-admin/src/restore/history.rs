@@ -50,9 +50,11 @@ pub(super) async fn read_histories(
     old: &[Option<Record>],
 ) -> Result<Vec<KeyHistory>, ReadError> {
     use RestoreEntry::{AnyElement, MoveDestination, ShorterTtl, Trim};
-    // A TTL above all classes has no entry, so in a snapshot of that age any data can have expired.
-    let age_class =
-        find_ttl_class(reader.changes.get_time_ms().saturating_sub(reader.barrier.start_ms));
+    let now_ms = reader.changes.get_time_ms();
+    let age_class = find_ttl_class(now_ms.saturating_sub(reader.barrier.start_ms));
+    // A TTL above all classes has no entry, nor has that of an ingested row.
+    let may_lack_ttl_entry = age_class.is_none()
+        || reader.barrier.ingested_expiry_ms.is_some_and(|expiry_ms| expiry_ms < now_ms);
     let class_count = age_class.map_or(TTL_CLASS_BOUNDS_MS.len(), |class| class + 1);
     let elapsed_ttls = Vec::from_iter((0..class_count).map(ShorterTtl));
     let list_entry_keys = |deletion_key: EntryKey, others: &'static [RestoreEntry]| {
@@ -79,7 +81,7 @@ pub(super) async fn read_histories(
             is_deleted: entries.has_deletion(deleted)
                 || entries.has_deletion(erased)
                 || reader.list_later_drops().any(|each| each.matches_key(keys[index])),
-            may_have_expired: age_class.is_none() || entries.has_any(deleted, &elapsed_ttls),
+            may_have_expired: may_lack_ttl_entry || entries.has_any(deleted, &elapsed_ttls),
             has_unlisted_trim: entries.has_any(deleted, &[Trim]),
             is_move_destination: entries.has_any(deleted, &[MoveDestination]),
             ..KeyHistory::default()

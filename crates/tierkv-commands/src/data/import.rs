@@ -433,8 +433,9 @@ impl<'a> ImportRow<'a> {
                 let key_ms = self.expiry_ms.or(old.get_expiry_ms());
                 let expiry = Expiry { key_ms, earliest_field_ms: hash.earliest_field_ms };
                 keyspace.put(self.key, RecordKind::Hash, expiry, &hash.bytes);
-                if old.is_present() {
-                    keyspace.record_expiry_change(self.key, None, old.get_expiry_ms(), key_ms);
+                if self.mode == Mode::Replace {
+                    keyspace.record_replaced_fields(self.key, expiry);
+                } else if old.is_present() {
                     let entries = self.fields.list_entries().flatten();
                     keyspace.record_field_expiries(self.key, old.get_hash()?, entries)?;
                 }

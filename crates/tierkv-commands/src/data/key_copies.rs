@@ -20,6 +20,7 @@ pub(crate) fn rename_key(
         && (may_replace || !context.load_key(destination_key)?.is_present());
     if is_renamed {
         context.keyspace.put_copy(destination_key, record.get_expiry(), record);
+        context.keyspace.record_replaced_fields(destination_key, record.get_expiry());
         context.delete_key();
         context.keyspace.record_move(context.arguments.get(1), destination_key);
     } else if may_replace {
@@ -55,6 +56,7 @@ pub(crate) fn copy_key(
     match context.load_old_value()?.view() {
         Some(record) if may_replace || !context.load_key(destination_key)?.is_present() => {
             context.keyspace.put_copy(destination_key, record.get_expiry(), record);
+            context.keyspace.record_replaced_fields(destination_key, record.get_expiry());
             writer.write_integer(1);
         }
         _ => writer.write_integer(0),

@@ -8,6 +8,12 @@ use tierkv_runtime::instrument::is_bug_planted;
 use super::transaction::Transaction;
 
 impl Transaction<'_> {
+    /// Returns the expiry time of `key`, which is 0 if it is absent, and `None` if it has none or was not read.
+    pub fn find_expiry_ms(&self, key: Key<'_>) -> Option<u64> {
+        let record = self.peek_record(key)?;
+        if record.get_kind().is_value() { record.get_expiry_ms() } else { Some(0) }
+    }
+
     /// Adds `entry` for `element`, or else for `key`. Call it only if [`Self::has_snapshot`] is set.
     pub fn add_restore_entry(&mut self, key: Key<'_>, element: Option<&[u8]>, entry: RestoreEntry) {
         let bug = match entry {

@@ -28,6 +28,8 @@ pub(crate) enum IngestChange {
     Commit {
         ingest_id: u64,
         runs: Vec<Arc<Run>>,
+        /// The earliest expiry time in the ingested run, if the barriers can hold it.
+        expiry_ms: Option<u64>,
     },
     Abort {
         ingest_id: u64,
@@ -81,7 +83,7 @@ impl Tree {
                 self.remove_cleared_ingest();
                 self.ingest.ok_or(EditConflict)?;
             }
-            IngestChange::Commit { ingest_id, runs } => {
+            IngestChange::Commit { ingest_id, runs, expiry_ms } => {
                 let index = self.runs.len() - self.get_runs_below_ingest().len();
                 let ingest =
                     self.ingest.take_if(|open| open.id == *ingest_id).ok_or(EditConflict)?;
@@ -89,6 +91,9 @@ impl Tree {
                 self.committed_job_ids.truncate(MAX_COMMITTED_JOB_COUNT);
                 let runs = Vec::from_iter(runs.iter().filter(|run| !run.is_empty()).cloned());
                 self.exclude_ingested_runs(&ingest, &runs);
+                if let Some(expiry_ms) = *expiry_ms {
+                    self.record_ingested_expiry(&ingest, expiry_ms);
+                }
                 self.runs.splice(index..index, runs);
             }
             IngestChange::Abort { ingest_id } => {

@@ -11,8 +11,8 @@ use tierkv_format::ledger::LedgerKey;
 use tierkv_format::record::MAX_VALUE_BYTES;
 use tierkv_format::segment::{BlockRecords, RecordSummary};
 use tierkv_format::{
-    ClusterRecord, Feature, FormatError, IngestInfo, Key, KeyHasher, ObjectInfo, Position, Record,
-    RecordKind, RecordRef, RunIndex, SegmentId, SegmentInfo, SegmentKind,
+    ClusterRecord, Feature, FeatureSet, FormatError, IngestInfo, Key, KeyHasher, ObjectInfo,
+    Position, Record, RecordKind, RecordRef, RunIndex, SegmentId, SegmentInfo, SegmentKind,
 };
 use tierkv_runtime::TaskClass;
 use tierkv_store::Priority;
@@ -89,7 +89,7 @@ pub struct IngestVerifier {
     included_batch: u64,
     ledger_key: LedgerKey,
     hasher: KeyHasher,
-    allows_collections: bool,
+    features: FeatureSet,
     index_id: SegmentId,
     segments: Vec<Arc<SegmentInfo>>,
     verified_count: usize,
@@ -139,7 +139,7 @@ impl IngestVerifier {
             included_batch: 0,
             ledger_key,
             hasher: cluster.get_hasher(),
-            allows_collections: cluster.features.contains(Feature::Collections),
+            features: cluster.features,
             index_id: index.id,
             segments: segments.into_iter().map(Arc::new).collect(),
             verified_count: 0,
@@ -266,7 +266,7 @@ impl IngestVerifier {
             HashView::parse(record.get_value())?;
         } else if kind.is_collection() {
             ensure_valid(
-                self.allows_collections,
+                self.features.contains(Feature::Collections),
                 "the cluster's stored format has no collections",
             )?;
             CollectionView::from_record(record)?.validate_import()?;
@@ -308,10 +308,12 @@ impl IngestVerifier {
             runs.insert(0, Arc::new(entry_run));
             added.extend(ids);
         }
+        let expiry_ms = (run.get_summary().earliest_expiry_ms)
+            .filter(|_| self.features.contains(Feature::RestoreHistory));
         let edit = TreeEdit {
             added,
             removed: vec![self.index_id],
-            changes: vec![Change::Ingest(IngestChange::Commit { ingest_id, runs })],
+            changes: vec![Change::Ingest(IngestChange::Commit { ingest_id, runs, expiry_ms })],
             ..TreeEdit::default()
         };
         let tree = Tree { runs: vec![run], cleared_through_batch: None, ..tree.clone() };

@@ -196,3 +196,45 @@ async fn remove_list_elements(world: Arc<World>) {
 fn list_is_left_unless_its_history_has_no_removal() {
     check_rule("restore_matches_list_by_value", Parameters::new(1), remove_list_elements);
 }
+
+async fn replace_keys_with_short_ttls(world: Arc<World>) {
+    let (mut client, tool) = start_cluster(&world).await;
+    let cases = [
+        "SET $ 1 PX 2000",
+        "PSETEX $ 2000 1",
+        "SET $ 1 GET PX 2000",
+        "SET $x 1 PX 2000; COPY $x $ REPLACE",
+        "SET $x 1 PX 2000; RENAME $x $",
+        "HSETEX $x PX 2000 FIELDS 1 f 1; COPY $x $ REPLACE",
+        "HSETEX $x PX 2000 FIELDS 1 f 1; RENAME $x $",
+        "IMPORT $ 0 PXAT @ STRING 1",
+        "IMPORT $ 0 FIELDPXAT REPLACE f 1 @",
+    ];
+    let keys = Vec::from_iter((0..cases.len()).map(|index| format!("{{{index}}}")));
+    for key in &keys {
+        run_commands(&mut client, &format!("HSET {key} f 1")).await;
+    }
+    run_commands(&mut client, "SET {2} 1; SET hours 1 EX 7200").await;
+    let options =
+        RestoreOptions { snapshot_id: tool.create_snapshot().await.unwrap(), ..Default::default() };
+    for (commands, key) in cases.iter().zip(&keys) {
+        let expiry_ms = (world.env.get_unix_ms() + 2000).to_string();
+        run_commands(&mut client, &commands.replace('$', key).replace('@', &expiry_ms)).await;
+    }
+    sleep(5 * SECOND).await;
+    for key in &keys {
+        run_commands(&mut client, &format!("HSET {key} other 1")).await;
+    }
+    // This TTL cannot have elapsed.
+    run_commands(&mut client, "SET hours 2 EX 7200").await;
+    let summary = tool.admin.apply_restore(&options, &tool).await.unwrap();
+    assert_counts(&summary, &[(KeyOutcome::Restored, 1), (KeyOutcome::Absent, cases.len() as u64)]);
+    for key in &keys {
+        assert_integers(&mut client, &[(&format!("HEXISTS {key} f"), 0)]).await;
+    }
+}
+
+#[test]
+fn value_that_expired_under_the_ttl_of_its_replacement_stays_absent() {
+    check_rule("shorter_ttl_has_no_entry", Parameters::new(1), replace_keys_with_short_ttls);
+}

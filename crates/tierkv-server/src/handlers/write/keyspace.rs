@@ -49,6 +49,15 @@ impl<'a, 't> TransactionKeyspace<'a, 't> {
         self.max_row_bytes = self.max_row_bytes.max(other_bytes + record.view().get_value_length());
     }
 
+    /// Call it before `key` gets the expiry time `key_ms`. A blind write may shorten any TTL (K7).
+    #[inline]
+    fn record_key_expiry(&mut self, key: &[u8], key_ms: Option<u64>) {
+        if self.has_snapshot() && key_ms.is_some() {
+            let old_ms = self.transaction.find_expiry_ms(self.hash_key(key));
+            <dyn Keyspace>::record_expiry_change(self, key, None, old_ms, key_ms);
+        }
+    }
+
     #[inline]
     pub(super) fn hash_key<'k>(&self, bytes: &'k [u8]) -> Key<'k> {
         match self.known_key {
@@ -108,16 +117,21 @@ impl Keyspace for TransactionKeyspace<'_, '_> {
 
     fn put(&mut self, key: &[u8], kind: RecordKind, expiry: Expiry, value: &[u8]) {
         self.max_row_bytes = self.max_row_bytes.max(value.len());
+        self.record_key_expiry(key, expiry.key_ms);
         self.transaction.put(self.hash_key(key), kind, expiry, value);
     }
 
     fn put_paged(&mut self, key: &[u8], expiry: Expiry, value: Arc<PagedValue>) {
+        self.record_key_expiry(key, expiry.key_ms);
         self.transaction.put_paged(self.hash_key(key), expiry, value);
     }
 
     fn patch_record(&mut self, key: &[u8], patch: RecordPatch) {
         if !self.has_read_collection {
             self.max_row_bytes = 0;
+        }
+        if let RecordPatch::KeyExpiry(key_ms) = patch {
+            self.record_key_expiry(key, Some(key_ms));
         }
         self.transaction.patch_record(self.hash_key(key), patch);
     }

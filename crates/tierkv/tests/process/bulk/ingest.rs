@@ -165,6 +165,23 @@ fn refused_import_changes_nothing_and_blocks_no_other() {
 }
 
 #[test]
+fn restore_revives_no_value_that_expired_under_an_ingested_ttl() {
+    let fixture = Fixture::start();
+    fixture.write_file("rows.csv", "key,v\nk,old\n");
+    fixture.run_command("HSET k v old");
+    let id = fixture.run_tool("snapshot create");
+    fixture.run_bulk_import("rows.csv --replace --ttl 10s");
+    wait_until("the row expires", || fixture.run_command("EXISTS k") == Value::Int(0));
+    fixture.run_command("HSET k other new");
+    let mut restore =
+        fixture.cluster.store.create_command(&["restore", "--snapshot", id.trim(), "--apply"]);
+    assert_eq!(restore.output().unwrap().status.code(), Some(1));
+    fixture.assert_hash("k", "other=new");
+    fixture.run_tool(&format!("restore --snapshot {} --apply --include-absent", id.trim()));
+    fixture.assert_hash("k", "v=old");
+}
+
+#[test]
 fn import_resumes_after_kills_and_later_writes_win() {
     let mut fixture =
         Fixture { cluster: Cluster::start(3, 3, ""), directory: TempDir::new().unwrap() };
