@@ -73,9 +73,8 @@ def test_known_bug_import_of_an_export_keeps_a_moved_member(
     check_promise("moved" in members, f"the import exited with 0, and the two sets hold {members}")
 
 
-@pytest.mark.known_bug("0.3/tools-5")
 @pytest.mark.parametrize("header", ["Key,Limit,Score", "key,limit,risk_score"])
-def test_known_bug_import_refuses_joined_files_with_different_headers(
+def test_import_refuses_joined_files_with_different_headers(
     deployment: Deployment, has_trigger: bool, header: str
 ) -> None:
     deployment.create_cluster()

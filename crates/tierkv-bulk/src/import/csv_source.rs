@@ -94,10 +94,21 @@ fn list_names(record: &ByteRecord) -> impl Iterator<Item = &[u8]> {
     })
 }
 
-/// Returns whether `record` has the names of `header` in another order, as that of a joined file may.
-fn is_reordered_header(record: &ByteRecord, header: &ByteRecord) -> bool {
-    record.len() == header.len()
-        && list_names(header).all(|name| list_names(record).any(|other| other == name))
+/// Returns whether `record` differs from `header`, and may be the header of a joined file. It then has
+/// all names of `header` in any letter case, or `key_name` and one more.
+fn is_other_header(record: &ByteRecord, header: &ByteRecord, key_name: &str) -> bool {
+    let has_name = |name: &[u8]| list_names(record).any(|cell| cell.eq_ignore_ascii_case(name));
+    let has_key_and_other_name = || {
+        // A number is too likely to be data.
+        has_name(key_name.as_bytes())
+            && key_name.parse::<f64>().is_err()
+            && list_names(header).any(|name| {
+                !name.is_empty()
+                    && !name.eq_ignore_ascii_case(key_name.as_bytes())
+                    && has_name(name)
+            })
+    };
+    ((record.len() == header.len() && list_names(header).all(has_name)) || has_key_and_other_name())
         && !list_names(record).eq(list_names(header))
 }
 
@@ -230,9 +241,9 @@ pub fn read_csv(
         };
         // Skipping it would put the values of all later rows into the wrong fields.
         ensure!(
-            !is_reordered_header(&record, header)
+            !is_other_header(&record, header, options.mapping.key_column[0].trim())
                 || (options.accept_header_permutations && !text.starts_with(BYTE_ORDER_MARK)),
-            "line {line}: the row is a header with another order of the columns; \
+            "line {line}: the row is a header with another order or other names of the columns; \
              pass joined files one by one, or --accept-header-permutations if the row is data"
         );
         if let Err(cause) = dialect.check_row(text, &record, header) {

@@ -98,8 +98,8 @@ pub struct ImportOptions {
     /// Import an export without a manifest, as tierkv 0.1.0 wrote. Missing or damaged files go unnoticed
     #[arg(long)]
     pub(super) accept_unverified_export: bool,
-    /// Import a CSV or TSV row that has the header's names in another order [default: stop, because it
-    /// may be the header of a joined file]
+    /// Import a CSV or TSV row that has all of the header's names, or the key's and another [default:
+    /// stop, because it may be the header of a joined file]
     #[arg(long)]
     pub(super) accept_header_permutations: bool,
     /// Records the progress, so that the same command resumes an interrupted import

@@ -36,6 +36,8 @@ fn malformed_or_ambiguous_rows_are_reported_and_not_stored() {
         ("csv", "key,v\r\r\rSECRET\r", "rows:4: the row has 1 columns"),
         ("csv", "key,v\n\u{feff}key,v\n", "rows:2: the row repeats the header"),
         ("csv", "key,v,w\nkey,w,v\nSECRET,1,2\n", "line 2: the row is a header with another order"),
+        ("csv", "key,v,w\nKey,W,V\nSECRET,1,2\n", "line 2: the row is a header with another order"),
+        ("csv", "key,v,w\nkey,w,x\nSECRET,1,2\n", "line 2: the row is a header with another order"),
         ("csv", "\"key\",\"v\"\n\u{feff}\"key\",\"v\"\n", "rows:2: the row repeats the header"),
         ("csv", "key,v\n\u{feff}SECRET,1\n", "rows:2: the row starts with a byte order mark"),
         ("csv", "key,v\n42.0,1\n", "rows:2: the key column \"key\" is an integer in floating"),

@@ -1,0 +1,22 @@
+# A joined CSV file stored values in the wrong fields
+
+- ID: 0.3/tools-5
+- State: fixed
+- Found by: an independent model tester of the operator's tools
+- Test: `test_import_refuses_joined_files_with_different_headers` in `tests/known_bugs/test_imports.py`
+
+## Symptom
+
+Two joined files had the headers `key,score,limit` and `Key,Limit,Score`, or `key,limit,risk_score`. The import exited 0, and stored the limits as scores.
+
+## Cause
+
+The check for a second header required the same names, byte for byte.
+
+## Fix
+
+A row stops the import if it has all names in any letter case, or the key column's name and one more. A header that shares only the key's name, or renames that, still looks like data.
+
+## Cost
+
+A data row with two such names needs `--accept-header-permutations`.
