@@ -7,6 +7,7 @@ use std::path::Path;
 use anyhow::{Context, Result, anyhow, ensure};
 use tierkv_format::record::MAX_KEY_BYTES;
 
+use crate::import::key::is_float_notation;
 use crate::import::text::{MAX_ROW_BYTES as MAX_FILE_BYTES, NOT_UTF_8, is_invisible, open_text};
 
 const QUOTING_HINT: &str =
@@ -41,6 +42,10 @@ fn parse_key(line: &str) -> Result<String> {
             "it starts with markup; {QUOTING_HINT}"
         );
         ensure!(!line.contains(is_invisible), "it has an invisible character; {QUOTING_HINT}");
+        ensure!(
+            !is_float_notation(line.as_bytes()),
+            "it is an integer in floating-point notation; write the integer, or else a JSON string"
+        );
         line.to_owned()
     };
     ensure!(!line.contains(char::REPLACEMENT_CHARACTER), NOT_UTF_8);
@@ -68,5 +73,13 @@ mod tests {
             assert!(message.starts_with("line 2: ") && !message.contains("ecret"), "{message}");
         }
         assert!(parse_key_list("\n").is_err());
+    }
+
+    #[test]
+    fn key_that_a_spreadsheet_has_changed_needs_quotes() {
+        for key in ["4.11111E+15", "42.0", "\u{2068}42\u{2069}"] {
+            assert!(parse_key_list(key).is_err(), "{key}");
+            assert_eq!(parse_key_list(&format!("\"{key}\"")).unwrap(), [key]);
+        }
     }
 }

@@ -74,7 +74,7 @@ fn normalize_part(Cell { bytes, cell_type }: Cell<'_>) -> Result<&[u8]> {
                 "starts or ends with whitespace or an invisible character; remove it, or pass --verbatim-keys"
             );
             ensure!(
-                strip_zero_fraction(bytes).is_none() && !is_scientific_notation(bytes),
+                !is_float_notation(bytes),
                 "is an integer in floating-point notation; write it as an integer, or pass --verbatim-keys"
             );
             Ok(bytes)
@@ -85,6 +85,11 @@ fn normalize_part(Cell { bytes, cell_type }: Cell<'_>) -> Result<&[u8]> {
 fn has_invisible_padding(bytes: &[u8]) -> bool {
     let text = String::from_utf8_lossy(bytes);
     text.starts_with(is_invisible) || text.ends_with(is_invisible)
+}
+
+/// Returns whether `text` may be an integer that a spreadsheet has converted.
+pub fn is_float_notation(text: &[u8]) -> bool {
+    strip_zero_fraction(text).is_some() || is_scientific_notation(text)
 }
 
 /// Returns `42` for `42.00`.

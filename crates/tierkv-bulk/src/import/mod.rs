@@ -15,7 +15,7 @@ mod generations;
 mod ingest;
 mod inputs;
 mod json_source;
-mod key;
+pub(crate) mod key;
 mod migration;
 mod name_order;
 mod options;

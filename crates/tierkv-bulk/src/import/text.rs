@@ -15,7 +15,7 @@ pub const NOT_UTF_8: &str = "the text is not UTF-8; save the file as UTF-8";
 pub fn is_invisible(character: char) -> bool {
     character.is_control()
         || character.is_whitespace()
-        || matches!(character, '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{2060}' | '\u{feff}')
+        || matches!(character, '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{2060}'..='\u{2069}' | '\u{feff}')
 }
 
 #[derive(Clone, Copy)]
