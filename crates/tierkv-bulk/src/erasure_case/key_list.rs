@@ -8,8 +8,10 @@ use anyhow::{Context, Result, anyhow, ensure};
 use tierkv_format::record::MAX_KEY_BYTES;
 
 use crate::import::key::is_float_notation;
-use crate::import::text::{MAX_ROW_BYTES as MAX_FILE_BYTES, NOT_UTF_8, is_invisible, open_text};
+use crate::import::text::{NOT_UTF_8, is_invisible, open_text};
 
+/// Allows a kilobyte for each of the most keys that a case can have.
+const MAX_FILE_BYTES: usize = 1 << 30;
 const QUOTING_HINT: &str =
     "give one key on each line, and write a key with such characters as a JSON string";
 
@@ -73,6 +75,13 @@ mod tests {
             assert!(message.starts_with("line 2: ") && !message.contains("ecret"), "{message}");
         }
         assert!(parse_key_list("\n").is_err());
+    }
+
+    #[test]
+    fn list_may_exceed_the_limit_of_an_imported_row() {
+        let (file, line) = (tempfile::NamedTempFile::new().unwrap(), "k".repeat(999) + "\n");
+        std::fs::write(&file, line.repeat(70_000)).unwrap();
+        assert_eq!(read_key_list(file.path()).unwrap().len(), 70_000);
     }
 
     #[test]
