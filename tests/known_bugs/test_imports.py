@@ -86,8 +86,7 @@ def test_import_refuses_joined_files_with_different_headers(
     check_promise(score != "9000", "the limit is stored as the score")
 
 
-@pytest.mark.known_bug("0.3/outside-8")
-def test_known_bug_migration_accepts_or_explains_a_resp3_url(
+def test_migration_accepts_a_resp3_url(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     deployment.create_cluster()
@@ -96,4 +95,4 @@ def test_known_bug_migration_accepts_or_explains_a_resp3_url(
     migration = start_migration(deployment, url + "/?protocol=3" * has_trigger)
     migration.send_signal(signal.SIGINT)
     status, output = migration.wait(120), deployment.read_log("migrate")
-    check_promise(status == 0 or "protocol" in output.lower(), f"exit status {status}: {output}")
+    check_promise(status == 0, f"exit status {status}: {output}")

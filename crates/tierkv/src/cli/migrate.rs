@@ -47,6 +47,9 @@ pub async fn run_migrate(args: MigrateArgs) -> Result<()> {
     // The message omits the URL, which may hold a password.
     const INVALID_URL: &str = "--from: expected redis://HOST:PORT or rediss://HOST:PORT";
     let source = source_url.into_connection_info().ok().context(INVALID_URL)?;
+    // The replies and the change feed are parsed as RESP2.
+    let settings = source.redis_settings().clone().set_protocol(redis::ProtocolVersion::RESP2);
+    let source = source.set_redis_settings(settings);
     let (ConnectionAddr::Tcp(host, port) | ConnectionAddr::TcpTls { host, port, .. }) =
         source.addr()
     else {
