@@ -122,6 +122,10 @@ impl Namespace {
         })
     }
 
+    pub fn is_open_restore(&self, ingest_id: u64) -> bool {
+        self.find_open_ingest(ingest_id).is_some_and(|ingest| ingest.snapshot_batch.is_some())
+    }
+
     pub(super) fn find_open_ingest(&self, ingest_id: u64) -> Option<IngestInfo> {
         self.get_published().tree.ingest.filter(|ingest| ingest.id == ingest_id)
     }

@@ -16,6 +16,13 @@ use crate::namespace::Namespace;
 const MAX_MIGRATION_COUNT: usize = 256;
 
 impl Namespace {
+    /// Returns whether a new migration, or a higher floor, would keep a snapshot from being restored.
+    /// An open migration already does.
+    pub fn has_snapshot_without_migration(&self) -> bool {
+        self.published.may_have_snapshot()
+            && self.ledger.timeline.lock().get_open_migrations().is_none_or(|open| open.is_empty())
+    }
+
     /// Refuses other imports until `run_id` is closed. It replaces the run with the same
     /// `prefix_digest`, and may be repeated.
     pub async fn open_migration(&self, run_id: u64, prefix_digest: u64) -> Result<(), IngestError> {

@@ -56,6 +56,17 @@ impl Step {
             _ => false,
         }
     }
+
+    /// Returns whether the step would end a restore, or keep a snapshot from being restored.
+    fn prevents_restore(&self, namespace: &Namespace) -> bool {
+        match self {
+            Self::Abort { ingest_id } => namespace.is_open_restore(*ingest_id),
+            Self::OpenMigration { .. } | Self::CloseMigration { run_id: None, .. } => {
+                namespace.has_snapshot_without_migration()
+            }
+            _ => false,
+        }
+    }
 }
 
 fn describe_state(state: IngestState) -> (&'static str, [u64; 2]) {
@@ -175,6 +186,9 @@ async fn run_step(
             ("open", [0, 0])
         }
         Step::CloseMigration { run_id, raises_floor } => {
+            // A run that is not open has ended before, and has then raised the floor if it had to.
+            let raises_floor =
+                raises_floor && (run_id.is_none() || !namespace.has_snapshot_without_migration());
             ("floor", namespace.close_migration(run_id, raises_floor).await?)
         }
         Step::AbortMigrations => ("floor", namespace.abort_migrations().await?),
@@ -215,6 +229,9 @@ impl Session {
             Ok(held) => held.guard.get_namespace().clone(),
             Err(flow) => return Ok(flow),
         };
+        if step.prevents_restore(&namespace) {
+            self.require_role(UserRole::Admin, "tierkv|ingest")?;
+        }
         let (worker, protocol) = (self.worker.clone(), self.protocol);
         let deadline = batch.start_time + COMMAND_TIMEOUT;
         let (checks, checker) = ClientChecks::new(batch, deadline);

@@ -39,6 +39,29 @@ async fn every_command_checks_the_role() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn role_write_can_neither_void_a_snapshot_nor_abort_a_restore() {
+    let node = start_secured_node().await;
+    let (mut admin, mut writer) = (node.connect(), node.connect());
+    admin.call("AUTH admin-secret").await;
+    writer.call("AUTH writer write-secret").await;
+    let mut is_allowed = async |step: &str| {
+        !writer.call(&format!("TIERKV INGEST {step}")).await.starts_with("-NOPERM")
+    };
+    assert!(is_allowed("OPENMIGRATION 0 1 1").await);
+    admin.call("TIERKV INGEST SNAPSHOT 0 1").await;
+    assert!(is_allowed("CLOSEMIGRATION 0 1 RAISEFLOOR").await);
+    admin.call("TIERKV INGEST SNAPSHOT 0 2").await;
+    // This key is in the first slot.
+    admin.call("SET {06S} 1").await;
+    assert!(!is_allowed("RAISEFLOOR 0").await && !is_allowed("OPENMIGRATION 0 2 2").await);
+    assert!(is_allowed("CLOSEMIGRATION 0 1 RAISEFLOOR").await);
+    let reply = admin.call("TIERKV INGEST RESTORE 0 7 2").await;
+    assert!(reply.contains("open"), "{reply}");
+    let ingest_id = reply.split(|each: char| !each.is_ascii_digit()).find(|each| !each.is_empty());
+    assert!(!is_allowed(&format!("ABORT 0 {}", ingest_id.unwrap())).await);
+}
+
+#[tokio::test(start_paused = true)]
 async fn roles_include_the_lower_ones() {
     let node = start_secured_node().await;
     let large_write = format!("SET a {}", "v".repeat(100_000));
