@@ -58,13 +58,12 @@ def test_known_bug_promotion_keeps_the_ledger_floor_of_a_migration(
 
 
 @pytest.mark.known_bug("0.3/leads-17")
-def test_known_bug_import_of_an_export_keeps_a_moved_member(
+def test_known_bug_import_of_an_export_keeps_a_moved_member_without_a_snapshot(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     deployment.create_cluster()
     deployment.retry_commands([("SADD", "{s}open", "moved", "b"), ("SADD", "{s}done", "c")])
-    snapshot = deployment.run_store_tool("snapshot", "create").split()[-1]
-    deployment.run_store_tool("export", "--snapshot", snapshot, "--output", "export")
+    deployment.run_store_tool("export", "--output", "export")
     if has_trigger:
         deployment.retry_commands([("SMOVE", "{s}open", "{s}done", "moved")])
     result = deployment.run_tool("import", "export", deployment.address_flag, "--undo-flushall")

@@ -13,7 +13,7 @@ pub enum RowOutcome {
     Expired,
     /// It would have replaced a write since the start of the import.
     Withheld,
-    /// Its key is unchanged, because it has an element that the ledger drops from the row.
+    /// Its key is unchanged, because it has moved data, or an element that the ledger drops from the row.
     Unmerged,
     /// The row ran in an earlier attempt, and its reply has been erased.
     Unknown,
@@ -96,8 +96,9 @@ impl ImportSummary {
         );
         ensure!(
             self.unmerged_row_count == 0,
-            "{} rows were not imported, because their keys have a field or member that was deleted since \
-             the source time and written again; an import without --bulk merges such rows, except lists",
+            "{} rows were not imported, because their keys have data that was moved there since the export, \
+             or a field or member that was also deleted since the source time; without --bulk, the \
+             latter leaves only lists",
             self.unmerged_row_count
         );
         ensure!(

@@ -29,7 +29,7 @@ pub enum ImportOutcome {
     Expired,
     /// The row would change a key that was written since the start of its import.
     Withheld,
-    /// The row is a list with a deleted element that the key still has, so the key is unchanged.
+    /// The key is unchanged, because it has moved data, or is a list with an element that the row has lost.
     Unmerged,
 }
 

@@ -31,7 +31,7 @@ pub struct BuildSummary {
     pub row_count: u64,
     pub deleted_row_count: u64,
     pub deleted_field_count: u64,
-    /// The rows that are omitted, because their key has a field or member that the ledger drops from them.
+    /// The rows that are omitted, because their key has moved data, or a field or member that the ledger drops.
     pub unmerged_row_count: u64,
 }
 
@@ -177,7 +177,7 @@ impl IngestBuilder {
         Ok(())
     }
 
-    /// Also returns the result of [`Tree::find_rewritten_rows`].
+    /// Also returns the indexes of the rows that count in [`BuildSummary::unmerged_row_count`].
     async fn find_deleted_data<'a>(
         &mut self,
         records: &[RecordRef<'a>],
@@ -207,8 +207,13 @@ impl IngestBuilder {
                         &positions,
                     )
                     .await?;
-                let rewritten_indexes = self.tree.find_rewritten_rows(records, &deleted).await?;
-                Ok((deleted, rewritten_indexes))
+                let (tree, key) = (&self.tree, &self.ledger_key);
+                let mut unmerged_indexes = tree.find_rewritten_rows(records, &deleted).await?;
+                unmerged_indexes.extend(
+                    tree.find_move_destinations(key, self.source_batch, records, &positions)
+                        .await?,
+                );
+                Ok((deleted, unmerged_indexes))
             };
             match read.await {
                 Err(VerifyError::Read(error))
@@ -227,11 +232,15 @@ impl IngestBuilder {
         }
         let blocks = [Bytes::from(std::mem::take(&mut self.buffer))];
         let records = Vec::from_iter(BlockRecords::new(&blocks));
-        let (deleted, rewritten_indexes) = self.find_deleted_data(&records).await?;
+        let (deleted, unmerged_indexes) = self.find_deleted_data(&records).await?;
         let mut deleted = deleted.into_iter().peekable();
         for (index, record) in records.into_iter().enumerate() {
-            let Some((_, data)) = deleted.next_if(|(deleted_index, _)| *deleted_index == index)
-            else {
+            let data = deleted.next_if(|(other, _)| *other == index).map(|(_, data)| data);
+            if unmerged_indexes.contains(&index) && data != Some(DeletedData::Row) {
+                self.summary.unmerged_row_count += 1;
+                continue;
+            }
+            let Some(data) = data else {
                 self.summary.row_count += 1;
                 self.run.add_record(record).await?;
                 continue;
@@ -241,10 +250,6 @@ impl IngestBuilder {
                 self.summary.deleted_row_count += 1;
                 continue;
             };
-            if rewritten_indexes.contains(&index) {
-                self.summary.unmerged_row_count += 1;
-                continue;
-            }
             let remainder = remove_fields(record, &fields).map_err(VerifyError::from)?;
             if remainder.get_kind().is_value() {
                 self.summary.row_count += 1;

@@ -1,13 +1,45 @@
 //! Records how a transaction ends data without deleting it, while a snapshot may hold that data (K7).
 
 use tierkv_format::Key;
-use tierkv_format::ledger::LedgerEntry;
+use tierkv_format::ledger::{EntryKey, LedgerEntry};
 use tierkv_format::restore_entry::RestoreEntry;
 use tierkv_runtime::instrument::is_bug_planted;
 
+use super::submit::WriteRequest;
 use super::transaction::Transaction;
+use crate::ledger::{Ledger, Source};
+use crate::namespace::Namespace;
+
+fn compute_move_entry_key(ledger: &Ledger, key: Key<'_>) -> EntryKey {
+    RestoreEntry::MoveDestination.get_entry_key(ledger.get_key().compute_deletion_key(key, None))
+}
+
+impl Namespace {
+    /// Makes `request` load what [`Transaction::may_hold_moved_data`] needs.
+    pub fn declare_move_entry(&self, request: &mut WriteRequest, key: Key<'_>) {
+        if self.published.may_have_snapshot() {
+            let entry_key = compute_move_entry_key(&self.ledger, key);
+            request.read_keys.push(entry_key.view().to_owned_key());
+            request.size_bytes += 2 * size_of_val(&entry_key);
+        }
+    }
+}
 
 impl Transaction<'_> {
+    /// Returns whether an entry shows a move to `key` after `batch`, which no FLUSHALL or drop follows.
+    pub fn may_hold_moved_data(&self, key: Key<'_>, batch: u64) -> bool {
+        let ledger = self.deletions.ledger;
+        let entry_key = compute_move_entry_key(ledger, key);
+        let record = self.peek_record(entry_key.view());
+        let entry = record.and_then(|record| LedgerEntry::from_record(record).ok().flatten());
+        entry.is_some_and(|entry| {
+            let source = Source { last_batch: Some(entry.batch), ..Source::default() };
+            entry.batch > batch
+                && !ledger.is_cleared_since(source, u64::MAX)
+                && !ledger.is_dropped_since(key, source, u64::MAX)
+        })
+    }
+
     /// Returns the expiry time of `key`, which is 0 if it is absent, and `None` if it has none or was not read.
     pub fn find_expiry_ms(&self, key: Key<'_>) -> Option<u64> {
         let record = self.peek_record(key)?;

@@ -64,6 +64,9 @@ pub(super) fn declare_import(
         if let Some(job_id) = row.job_id {
             namespace.declare_tracked_row(request, key, job_id);
         }
+        if row.source_batch.is_some() {
+            namespace.declare_move_entry(request, key);
+        }
         namespace.declare_imported_row(request, key, get_source(&row), row.list_fields());
     }
 }
@@ -108,6 +111,13 @@ fn import_row(
         }
         (RowFilter::Keep { dropped_indexes }, Some(mirror_id)) => {
             mirror_row(&row, mirror_id, keyspace, &dropped_indexes)
+        }
+        // The source of the move counts as deleted, so the key has the only copy.
+        (RowFilter::Keep { .. }, None)
+            if (row.source_batch)
+                .is_some_and(|batch| keyspace.transaction.may_hold_moved_data(key, batch)) =>
+        {
+            Ok(ImportOutcome::Unmerged)
         }
         (RowFilter::Keep { dropped_indexes }, None) => {
             let start_count = keyspace.transaction.get_write_count();

@@ -8,6 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tierkv_format::element::{Element, list_elements};
 use tierkv_format::key::is_request;
 use tierkv_format::ledger::{Deletion, LedgerEntry, LedgerKey};
+use tierkv_format::restore_entry::RestoreEntry;
 use tierkv_format::segment::{
     BlockRecords, Extent, FilterInfo, FilterPage, RecordSummary, are_frames_intact, decode_block,
     is_frame_intact,
@@ -157,6 +158,39 @@ impl Tree {
                     indexes.insert(index);
                 }
             }
+            Ok(())
+        })
+        .await?;
+        Ok(indexes)
+    }
+
+    /// Returns the indexes of the `records` whose key exists, and has the entry of a move to it after
+    /// `source_batch` (K7). `positions` is as for [`Self::find_deleted_data`].
+    pub async fn find_move_destinations(
+        &self,
+        ledger_key: &LedgerKey,
+        source_batch: Option<u64>,
+        records: &[RecordRef<'_>],
+        positions: &[Position],
+    ) -> Result<Vec<usize>, VerifyError> {
+        let Some(included_batch) = source_batch.filter(|_| !self.barriers.is_empty()) else {
+            return Ok(Vec::new());
+        };
+        let cutoff = Cutoff { included_batch, source_batch, ..Cutoff::ALL_ENTRIES };
+        let entries = self.load_entries(positions, cutoff).await?;
+        let entry_positions = BTreeSet::from_iter(entries.iter().map(|entry| entry.position));
+        let has_entry = |index: &usize| {
+            entry_positions.contains(&positions[*index]) && {
+                let deletion_key = ledger_key.compute_deletion_key(records[*index].get_key(), None);
+                let entry_key = RestoreEntry::MoveDestination.get_entry_key(deletion_key);
+                entries.contains(&entry_key.view().to_owned_key())
+            }
+        };
+        let candidates =
+            (0..records.len()).filter(has_entry).map(|index| (index, DeletedData::Row));
+        let (candidates, mut indexes) = (Vec::from_iter(candidates), Vec::new());
+        self.visit_current_records(records, &Vec::from_iter(&candidates), |index, _, current| {
+            indexes.extend(current.filter(|each| each.get_kind().is_value()).map(|_| index));
             Ok(())
         })
         .await?;

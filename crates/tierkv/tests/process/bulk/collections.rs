@@ -399,3 +399,27 @@ fn import_keeps_a_member_deleted_that_smove_found_absent() {
     fixture.run_import("export --undo-flushall");
     assert_eq!(read_members(&mut connect(&fixture.cluster), "{a}set"), "c");
 }
+
+#[test]
+fn import_of_a_snapshot_leaves_the_destinations_of_later_moves() {
+    let fixture = Fixture::start_with_collections();
+    fixture.run_commands(&["SADD {a}done x", "RPUSH {a}running x", "SADD {a}x y", "SADD {a}y z"]);
+    let id = fixture.run_tool("snapshot create");
+    fixture.run_tool(&format!("export --snapshot {} --output export", id.trim()));
+    fixture.run_commands(&["SMOVE {a}set {a}done a", "LMOVE {a}list {a}running LEFT RIGHT"]);
+    fixture.run_command("RENAME {a}x {a}y");
+    let variants = fixture.list_import_variants("export --undo-flushall");
+    for arguments in &variants {
+        fixture.run_command("LTRIM {a}trimmed 0 0");
+        fixture.assert_import_fails(arguments, "3 rows were not imported");
+        let expected = [("done", "a x"), ("running", "x b"), ("y", "y"), ("trimmed", "a b c")];
+        expected
+            .iter()
+            .for_each(|(key, members)| fixture.assert_members(&format!("{{a}}{key}"), members));
+    }
+    for arguments in &variants {
+        fixture.run_tool("drop --prefix {a} --apply");
+        fixture.run_import(arguments);
+        fixture.assert_members("{a}done", "x");
+    }
+}
