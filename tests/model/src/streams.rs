@@ -25,6 +25,7 @@ pub enum Defect {
     CollectWhileAttached,
     CollectWhileNamed,
     CollectChecksOneManifest,
+    CollectTrustsOldCopy,
 }
 
 pub const DEFECTS: &[Defect] = {
@@ -43,6 +44,7 @@ pub const DEFECTS: &[Defect] = {
         CollectWhileAttached,
         CollectWhileNamed,
         CollectChecksOneManifest,
+        CollectTrustsOldCopy,
     ]
 };
 
@@ -282,11 +284,16 @@ impl Streams {
                 && (manifest.named_stream_logs == 0 || self.has_defect(Defect::CollectWhileNamed))
         };
         let ignores_other = self.has_defect(Defect::CollectChecksOneManifest);
+        // For a while, a copy from before the attachment can stand for the namespace's manifests.
+        let has_entry = stream.head.last_batch > 0 || steps.state.stored_logs != 0;
+        let accepts_old_copy = !has_entry || self.has_defect(Defect::CollectTrustsOldCopy);
         if !stream.head.is_sealed {
             steps.add(ENVIRONMENT, "a process seals the stream", |state| {
                 state.stream.swap_manifest(|next| next.is_sealed = true)
             });
-        } else if stream.head.is_collected || namespace.check_manifests(ignores_other, has_finished)
+        } else if stream.head.is_collected
+            || accepts_old_copy
+            || namespace.check_manifests(ignores_other, has_finished)
         {
             steps.add(ENVIRONMENT, "a process swaps in a collected stream", |state| {
                 state.stream.swap_manifest(|next| {

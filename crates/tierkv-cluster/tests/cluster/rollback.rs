@@ -61,6 +61,45 @@ async fn new_node_asks_peers_about_many_restored_namespaces_at_once() {
     assert_eq!(cluster.count_takeovers(), 0);
 }
 
+/// Returns whether acknowledged writes survive a copy from before their streams, which is put back
+/// under running nodes and later replaced by the newer objects.
+async fn are_writes_kept_during_refusal() -> bool {
+    let mut cluster = TestCluster::create(1, 9).await;
+    cluster.engine_config.min_stream_namespace_count = 2;
+    let mut old_objects = cluster.copy_bucket();
+    old_objects.retain(|(key, _)| key.contains("/manifest/"));
+    cluster.start_nodes(0..3).await;
+    for counter in 1..=3 {
+        cluster.execute_everywhere(0, Request::Increment, Some(counter)).await;
+        sleep(2 * SECOND).await;
+    }
+    let mut newer_objects = cluster.copy_bucket();
+    newer_objects.retain(|(key, _)| old_objects.iter().any(|(old_key, _)| old_key == key));
+    let write_objects = |objects: Vec<(String, Bytes)>| {
+        objects.into_iter().for_each(|(key, bytes)| cluster.backend.write_object(&key, bytes));
+    };
+    write_objects(old_objects);
+    // An owner that has found the copy is fenced, which retires its stream.
+    for node in cluster.list_running_nodes() {
+        node.cluster.list_owned_namespaces().iter().for_each(|namespace| namespace.fence());
+    }
+    sleep(300 * SECOND).await;
+    expect_rollback_errors(&cluster).await;
+    write_objects(newer_objects);
+    sleep(20 * SECOND).await;
+    let reads = (0..9).map(|namespace| cluster.follow_redirects(0, namespace, Request::Get));
+    join_all(reads).await.iter().all(|reply| *reply == Reply::Value(Some(3)))
+}
+
+#[tokio::test(start_paused = true)]
+async fn cluster_that_refuses_an_old_copy_keeps_the_logs_of_its_streams() {
+    assert!(are_writes_kept_during_refusal().await);
+    if cfg!(debug_assertions) {
+        tierkv_runtime::instrument::plant_bug(Some("stream_collected_after_rollback"));
+        assert!(!are_writes_kept_during_refusal().await);
+    }
+}
+
 /// Returns a cluster without nodes on another store, which has the objects of `original`. The two
 /// share the network, and the disk of node 2.
 async fn create_copy(original: &TestCluster, objects: Vec<(String, Bytes)>) -> TestCluster {

@@ -36,12 +36,15 @@ pub(super) fn get_stream_lifetime(settings: &ClusterSettings) -> Duration {
     settings.erasure_deadline / 16
 }
 
+/// A namespace that may have batches in a stream, and the number of its attachment if that is readable.
+type StreamUser = (NamespaceId, Option<u64>);
+
 #[derive(Default)]
 pub(super) struct CollectionState {
     /// The start of the last attempt that found the stream collected, and no log.
     empty_since: Option<Instant>,
     /// The namespaces that have stopped using the sealed stream, which is final.
-    finished_namespaces: BTreeSet<NamespaceId>,
+    finished_namespaces: BTreeSet<StreamUser>,
     /// For each of the others, the sequence number of its head and when that was first seen.
     waiting_namespaces: BTreeMap<NamespaceId, (u64, Instant)>,
     /// The start of the first attempt to list the collected stream since one succeeded.
@@ -207,33 +210,58 @@ impl Engine {
         if is_bug_planted("stream_collected_while_used") {
             return Ok(true);
         }
-        let named = stream.entries.iter().map(|entry| entry.namespace as NamespaceId).collect();
-        if !self.have_namespaces_finished(stream.stream, named, state).await? {
+        let named = stream
+            .entries
+            .iter()
+            .map(|entry| (entry.namespace as NamespaceId, Some(entry.attachment)));
+        if !self.have_namespaces_finished(stream.stream, named.collect(), state).await? {
             return Ok(false);
         }
         // A lost manifest may have acknowledged the first batch of another namespace.
         let others = match FollowingStreamLogs::read(&self.store, stream).await {
             Ok(FollowingStreamLogs { logs, unreadable_log: None }) => {
                 let entries = logs.iter().flat_map(|(directory, _)| &directory.entries);
-                entries.map(|entry| entry.namespace as NamespaceId).collect()
+                entries
+                    .map(|entry| (entry.namespace as NamespaceId, Some(entry.attachment)))
+                    .collect()
             }
-            _ => (0..stream.namespace_count as NamespaceId).collect(),
+            _ => (0..stream.namespace_count as NamespaceId).map(|id| (id, None)).collect(),
         };
         self.have_namespaces_finished(stream.stream, others, state).await
+    }
+
+    /// Returns `None` if an old copy may have replaced the manifests that use the stream (C7).
+    async fn read_current_head(
+        &self,
+        (namespace, attachment): StreamUser,
+    ) -> Result<Option<Head>, EngineError> {
+        let known_sequence = match attachment {
+            Some(_) => 0,
+            None => self.fetch_known_sequence(namespace).await,
+        };
+        let head = read_head(&self.store, namespace).await?;
+        // An attachment's number is the sequence of the first manifest with it, and both had it (C1).
+        let oldest = head.other.manifest.as_ref().unwrap_or(&head.manifest);
+        let is_current = attachment.is_none_or(|number| oldest.sequence >= number)
+            && self.read_commit_sequence(&head.manifest, known_sequence).await? >= known_sequence;
+        Ok((is_current || is_bug_planted("stream_collected_after_rollback")).then_some(head))
     }
 
     async fn have_namespaces_finished(
         self: &Arc<Self>,
         stream: StreamId,
-        namespaces: BTreeSet<NamespaceId>,
+        namespaces: BTreeSet<StreamUser>,
         state: &mut CollectionState,
     ) -> Result<bool, EngineError> {
         let delay = MIN_EVACUATION_DELAY.max(self.get_settings().erasure_deadline / 32);
         let remaining = Vec::from_iter(&namespaces - &state.finished_namespaces);
         for chunk in remaining.chunks(HEAD_READ_CONCURRENCY) {
-            let reads = Vec::from_iter(chunk.iter().map(|id| read_head(&self.store, *id)));
-            for (head, &namespace) in join_all(reads).await.into_iter().zip(chunk) {
-                let head = head?;
+            let reads = Vec::from_iter(chunk.iter().map(|user| self.read_current_head(*user)));
+            for (head, &user @ (namespace, _)) in join_all(reads).await.into_iter().zip(chunk) {
+                let Some(head) = head? else {
+                    record_probe("engine.stream_kept_after_rollback");
+                    continue;
+                };
                 let has_damage = has_damage_in(&head.manifest, stream);
                 let has_batches = has_batches_in(&head.manifest, stream)
                     || head.other.manifest.as_ref().is_none_or(|other| {
@@ -243,7 +271,7 @@ impl Engine {
                 let current = (head.manifest.sequence, Instant::now());
                 let waiting = state.waiting_namespaces.entry(namespace).or_insert(current);
                 if !has_damage && !has_batches {
-                    state.finished_namespaces.insert(namespace);
+                    state.finished_namespaces.insert(user);
                 } else if waiting.0 != current.0 {
                     *waiting = current;
                 } else if has_batches

@@ -35,14 +35,19 @@ impl Engine {
         Ok(true)
     }
 
-    /// Swaps on a restored manifest would raise its sequence until the rollback guard accepts it.
-    async fn may_be_rolled_back(&self, manifest: &Manifest) -> Result<bool, EngineError> {
+    /// Returns the highest commit sequence of `namespace` that the rollback guard knows.
+    pub(super) async fn fetch_known_sequence(&self, namespace: NamespaceId) -> u64 {
         let guard = self.rollback_guard.lock().clone();
         let Some(guard) = guard.filter(|_| !is_bug_planted("evacuate_restored_head")) else {
-            return Ok(false);
+            return 0;
         };
-        let Some(guard) = guard.upgrade() else { return Ok(true) };
-        let known_sequence = guard.fetch_known_sequence(manifest.namespace as NamespaceId).await;
+        let Some(guard) = guard.upgrade() else { return u64::MAX };
+        guard.fetch_known_sequence(namespace).await
+    }
+
+    /// Swaps on a restored manifest would raise its sequence until the rollback guard accepts it.
+    async fn may_be_rolled_back(&self, manifest: &Manifest) -> Result<bool, EngineError> {
+        let known_sequence = self.fetch_known_sequence(manifest.namespace as NamespaceId).await;
         Ok(self.read_commit_sequence(manifest, known_sequence).await? < known_sequence)
     }
 
