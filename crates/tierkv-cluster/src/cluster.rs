@@ -155,7 +155,10 @@ impl Cluster {
         running.spawn_task(relay_records(membership.clone()));
         running.spawn_task(poll_registration(membership.clone(), running.create_stop_handler()));
         set_upload_gate(membership);
-        running.spawn_task(rewrite_registration_on_request(membership.clone()));
+        running.spawn_task(rewrite_registration_on_request(
+            membership.clone(),
+            running.create_stop_handler(),
+        ));
         // `configure` does not wait for a node that was not registered yet (B5).
         (refresh_cluster_record(membership, &mut requested_settings, &mut saved_settings).await)
             .map_err(create_record_error)?;

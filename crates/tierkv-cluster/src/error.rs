@@ -33,6 +33,11 @@ pub enum ClusterError {
     #[error("an operator ran `tierkv node forget` for this node, {0}")]
     Forgotten(String),
     #[error(
+        "the registration of node {0} was lost and not restored within outage_read_limit, so an \
+         operator may have forgotten this process"
+    )]
+    RegistrationLost(String),
+    #[error(
         "the store no longer holds this node's cluster; its prefix was deleted or initialized again"
     )]
     ClusterDeleted,

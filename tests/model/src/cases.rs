@@ -125,6 +125,8 @@ pub fn list_cases() -> Vec<Case> {
             WaitWithoutLimit,
             AcceptOtherChallenge,
             AcceptOtherStoppedProcess,
+            RestoreAfterDeadline,
+            AcceptLateRestoration,
         ]
     }));
     cases.extend(list_small_cases("admission", admission::Admission, {

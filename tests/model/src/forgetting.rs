@@ -1,4 +1,4 @@
-//! `node forget` for a node whose processes may still run (V5, V6).
+//! `node forget` for a node whose processes may still run (V5-V7).
 //!
 //! The `identity` model assumes that a forgotten process confirms no read. This one checks that. A pause
 //! or a partition is a process that takes no step. Durations are the numbers of remaining ticks.
@@ -20,6 +20,8 @@ pub enum Defect {
     WaitWithoutLimit,
     AcceptOtherChallenge,
     AcceptOtherStoppedProcess,
+    RestoreAfterDeadline,
+    AcceptLateRestoration,
 }
 
 #[derive(Clone, Copy)]
@@ -49,6 +51,8 @@ pub struct State {
     /// The registration that the command challenged, and its remaining wait.
     command: Option<(Registration, u8)>,
     is_forgotten: bool,
+    /// The process whose upload over a lost registration may still apply.
+    restoring_index: Option<usize>,
 }
 
 impl State {
@@ -82,10 +86,30 @@ impl Forgetting {
             steps.add(index, "is suspended for a tick", |state| state.advance_time(Some(index)));
         }
         let registration = steps.state.registration;
-        if registration.process_index != index || steps.state.is_forgotten {
+        let renewing = Some(Process { pending_lease: Some(LIMIT), ..process });
+        let has_lease = process.lease != Some(0);
+        if has_lease && registration.process_index == index {
+            steps.add(index, "sends a restoration that stays in flight", |state| {
+                state.restoring_index = Some(index)
+            });
+        }
+        if steps.state.is_forgotten {
+            if has_lease || self.has_defect(Defect::RestoreAfterDeadline) {
+                steps.add(index, "restores its lost registration", |state| {
+                    state.processes[index] = renewing
+                });
+            }
+            if steps.state.restoring_index == Some(index)
+                && (has_lease || self.has_defect(Defect::AcceptLateRestoration))
+            {
+                steps.add(index, "reads its late restoration", |state| {
+                    state.processes[index] = renewing
+                });
+            }
+            return;
+        } else if registration.process_index != index {
             return;
         }
-        let renewing = Some(Process { pending_lease: Some(LIMIT), ..process });
         if registration.open_challenge.is_none() || self.has_defect(Defect::OpenChallengeRenews) {
             steps.add(index, "reads its registration", |state| state.processes[index] = renewing);
         }

@@ -20,6 +20,7 @@ mod other_bucket;
 mod peer_challenge;
 mod registration;
 mod registration_lease;
+mod registration_loss;
 mod registration_watch;
 mod registry;
 mod relay;

@@ -85,7 +85,7 @@ async fn check_registration(membership: Arc<Membership>, stop_process: StopHandl
     else {
         return;
     };
-    if let Err(error) = ensure_not_replaced(&membership, &stored.content) {
+    if let Err(error) = check_own_registration(&membership, &stored.content) {
         record_probe("cluster.superseded");
         tracing::error!(%error, "this node stops");
         return stop_process(error);
@@ -111,7 +111,10 @@ async fn check_registration(membership: Arc<Membership>, stop_process: StopHandl
 }
 
 /// Answers challenges, restores a lost registration, and raises a generation that peers take for an old one.
-pub(crate) async fn rewrite_registration_on_request(membership: Arc<Membership>) {
+pub(crate) async fn rewrite_registration_on_request(
+    membership: Arc<Membership>,
+    stop_process: StopHandler,
+) {
     loop {
         membership.rewrite_request.notified().await;
         if membership.is_stopped() {
@@ -122,8 +125,13 @@ pub(crate) async fn rewrite_registration_on_request(membership: Arc<Membership>)
             0 => rewrite_registration(&membership, |_| {}).await.map(drop),
             generation => renew_registration(&membership, NodeState::Active, generation).await,
         };
-        if let Err(error) = result {
-            tracing::debug!(%error, "cannot rewrite this node's registration");
+        match result {
+            Err(error @ ClusterError::RegistrationLost(_)) => {
+                tracing::error!(%error, "this node stops");
+                return stop_process(error);
+            }
+            Err(error) => tracing::debug!(%error, "cannot rewrite this node's registration"),
+            Ok(()) => {}
         }
     }
 }
@@ -159,7 +167,7 @@ async fn rewrite_registration(
     let StoredRegistration { content: latest, etag } =
         membership.latest_registration.lock().clone();
     let node_id = &membership.node.config.node_id;
-    let decide = |registration: &Registration, may_create: bool| {
+    let decide = |registration: &Registration, stored: &Registration, may_create: bool| {
         ensure_not_replaced(membership, registration)?;
         let mut content = match registration {
             Registration::Unreadable => return Err(registry::create_unreadable_error(node_id)),
@@ -167,7 +175,14 @@ async fn rewrite_registration(
             Registration::Missing | Registration::Damaged => latest.clone(),
             Registration::Intact(..) => registration.clone(),
         };
+        // `Unreadable` reaches this point only with the ETag of this process's own upload.
+        let is_lost = matches!(stored, Registration::Missing | Registration::Damaged);
+        if is_lost {
+            membership.start_restoration()?;
+        }
         if let Registration::Intact(member, details) = &mut content {
+            // The lost record may have named a successor, which this flag would count as exited.
+            details.have_all_predecessors_exited &= !is_lost;
             change(member);
             details.is_challenge_answered = details.challenge != 0;
         }
@@ -175,8 +190,10 @@ async fn rewrite_registration(
     };
     let node = &membership.node;
     let update = |may_create| {
-        let decide = move |registration: &Registration| decide(registration, may_create);
-        registry::update_registration(&node.env, &node.store, node_id, etag.clone(), decide)
+        let decide = move |current: &Registration, stored: &Registration| {
+            decide(current, stored, may_create)
+        };
+        registry::update_stored_registration(&node.env, &node.store, node_id, etag.clone(), decide)
     };
     let start_time = node.env.get_boot_instant();
     let stored = match update(false).await {
@@ -187,10 +204,20 @@ async fn rewrite_registration(
         }
         result => result?,
     };
+    membership.accept_intact_registration()?;
     membership.lease.renew_outage_deadline(start_time);
     let member = stored.content.get_member().expect("`decide` returns a member").clone();
     *membership.latest_registration.lock() = stored;
     Ok(member)
+}
+
+/// Fails if `registration`, which was just read, shows that this process must stop.
+fn check_own_registration(
+    membership: &Membership,
+    registration: &Registration,
+) -> Result<(), ClusterError> {
+    ensure_not_replaced(membership, registration)?;
+    registration.get_member().map_or(Ok(()), |_| membership.accept_intact_registration())
 }
 
 fn ensure_not_replaced(
@@ -213,7 +240,8 @@ impl Membership {
     pub async fn is_registered(&self) -> bool {
         let read = registry::read_registration(&self.node.store, &self.node.config.node_id);
         read.await.is_ok_and(|registration| {
-            registration.get_member().is_some() && ensure_not_replaced(self, &registration).is_ok()
+            registration.get_member().is_some()
+                && check_own_registration(self, &registration).is_ok()
         })
     }
 }

@@ -82,8 +82,20 @@ pub(super) async fn update_registration(
     env: &Env,
     store: &Store,
     node_id: &str,
-    mut own_etag: Option<ETag>,
+    own_etag: Option<ETag>,
     decide: impl Fn(&Registration) -> Result<Registration, ClusterError>,
+) -> Result<StoredRegistration, ClusterError> {
+    update_stored_registration(env, store, node_id, own_etag, |current, _| decide(current)).await
+}
+
+/// Like [`update_registration`]. The second argument of `decide` is what the store holds, which
+/// differs from the first if an upload of this call may have damaged that.
+pub(super) async fn update_stored_registration(
+    env: &Env,
+    store: &Store,
+    node_id: &str,
+    mut own_etag: Option<ETag>,
+    decide: impl Fn(&Registration, &Registration) -> Result<Registration, ClusterError>,
 ) -> Result<StoredRegistration, ClusterError> {
     let mut uploads = Vec::new();
     let mut replaced_content = Registration::Damaged;
@@ -106,7 +118,7 @@ pub(super) async fn update_registration(
             Registration::Unreadable if stored.etag == own_etag => replaced_content.clone(),
             content => content.clone(),
         };
-        let content = decide(&current)?;
+        let content = decide(&current, &stored.content)?;
         if content == stored.content {
             return Ok(stored);
         }

@@ -15,6 +15,7 @@ use super::link_health::LinkHealth;
 use super::local_health::LocalHealth;
 use super::member::Member;
 use super::registration_lease::RegistrationLease;
+use super::registration_loss::RegistrationLoss;
 use super::registry::StoredRegistration;
 use super::relay::RelayQueue;
 use super::view::View;
@@ -45,6 +46,7 @@ pub(crate) struct Membership {
     pub(super) lease: RegistrationLease,
     /// The latest intact registration of this process.
     pub(super) latest_registration: Mutex<StoredRegistration>,
+    pub(super) registration_loss: RegistrationLoss,
     pub(super) rewrite_request: Notify,
     /// The highest generation that peers have reported for this node ID.
     pub(super) reported_generation: AtomicU64,
@@ -82,6 +84,7 @@ impl Membership {
                 node.config.outage_read_limit,
             ),
             latest_registration: Mutex::new(registration.stored.clone()),
+            registration_loss: RegistrationLoss::default(),
             rewrite_request: Notify::new(),
             reported_generation: AtomicU64::new(0),
             node,

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use tierkv_cluster::{ClusterError, ExitPolicy, NodeState, forget_former_caches, forget_node};
+use tierkv_runtime::instrument::plant_bug;
 use tierkv_store::{Fault, FaultRule, Method};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -34,6 +35,83 @@ async fn owner_that_is_forgotten_together_with_its_running_witness_serves_no_rea
     cluster.execute(2, namespace, Request::Delete).await;
     let is_stale = cluster.is_value_served(&cluster.get_node(0), namespace).await;
     assert!(!is_stale, "a forgotten owner serves a deleted key");
+}
+
+/// Returns whether a forgotten process serves a deleted key, or keeps running, after the record of
+/// that is lost. With `is_restore_delayed`, it has earlier sent an upload that the store applies then.
+async fn does_forgotten_process_return(is_missing: bool, is_restore_delayed: bool) -> bool {
+    let (cluster, namespace) = start_with_short_limit(1).await;
+    let node = cluster.get_node(0);
+    let lose_registration = || match is_missing {
+        true => assert!(cluster.backend.remove_object("nodes/node0")),
+        false => cluster.backend.write_object("nodes/node0", "torn"),
+    };
+    if is_restore_delayed {
+        let intact = cluster.backend.read_object("nodes/node0").unwrap().bytes;
+        let delay = FaultRule::new(Fault::DelayedApply(3 * LIMIT)).with_method(Method::Put);
+        node.store_client.set_client_faults([delay.with_key("nodes/")]);
+        lose_registration();
+        sleep(5 * SECOND).await;
+        cluster.backend.write_object("nodes/node0", intact);
+    }
+    isolate_nodes(&cluster, 1);
+    cluster.forget_with_policy(0, WAIT).await.unwrap();
+    cluster.start_node(1).await;
+    cluster.execute(1, namespace, Request::Delete).await;
+    lose_registration();
+    if is_restore_delayed {
+        cluster.kill_node(1);
+        sleep(3 * LIMIT).await;
+    }
+    node.store_client
+        .set_client_faults([FaultRule::new(Fault::Unavailable).with_key("/manifest/")]);
+    for _ in 0..20 {
+        sleep(SECOND).await;
+        if cluster.is_value_served(&node, namespace).await {
+            return true;
+        }
+    }
+    let error = timeout(SECOND, node.cluster.wait_for_fatal_error()).await;
+    !matches!(error, Ok(ClusterError::RegistrationLost(_)))
+}
+
+#[tokio::test(start_paused = true)]
+async fn forgotten_process_exits_although_its_registration_is_lost() {
+    for case @ (is_missing, is_restore_delayed) in
+        [(false, false), (true, false), (false, true), (true, true)]
+    {
+        plant_bug(None);
+        assert!(!does_forgotten_process_return(is_missing, is_restore_delayed).await, "{case:?}");
+        if cfg!(debug_assertions) {
+            plant_bug(Some("late_registration_restore"));
+            assert!(
+                does_forgotten_process_return(is_missing, is_restore_delayed).await,
+                "{case:?}"
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_survives_wrong_replies_and_its_corrupt_registration_after_a_long_outage() {
+    for is_corrupt in [false, true] {
+        let (cluster, namespace) = start_with_short_limit(1).await;
+        cluster.start_store_outage();
+        sleep(2 * LIMIT).await;
+        match is_corrupt {
+            true => cluster.backend.corrupt_object("nodes/node0", 20),
+            false => {
+                cluster.backend.set_faults([FaultRule::new(Fault::NotFound).with_key("nodes/")]);
+                sleep(4 * SECOND).await;
+            }
+        }
+        cluster.backend.clear_faults();
+        sleep(20 * SECOND).await;
+        assert!(
+            cluster.is_value_served(&cluster.get_node(0), namespace).await,
+            "is_corrupt: {is_corrupt}"
+        );
+    }
 }
 
 #[tokio::test(start_paused = true)]
