@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tierkv_engine::Engine;
 use tierkv_format::{NamespaceId, SlotMap};
 use tierkv_runtime::Env;
-use tierkv_store::Store;
+use tierkv_store::{ClockSample, Store};
 use tokio::time::Instant;
 
 use crate::client_activity::ClientActivity;
@@ -25,7 +25,7 @@ pub(crate) struct LocalNode {
     pub disk_id: u64,
     /// When the registration was complete, and so when any earlier process was superseded.
     pub start_time: Instant,
-    /// The wall clock at `start_time`.
+    /// The earlier of the wall clock and the store's date at `start_time`, or 0 without a date.
     pub start_ms: u64,
     pub counters: Arc<Counters>,
     pub client_activity: ClientActivity,
@@ -33,12 +33,14 @@ pub(crate) struct LocalNode {
 
 impl LocalNode {
     pub fn new(engine: Arc<Engine>, config: ClusterConfig, process_id: u64, disk_id: u64) -> Self {
+        let get_store_ms = |sample: ClockSample| *sample.get_range_ms(Instant::now()).end();
+        let store_ms = engine.get_store().get_clock_sample().map_or(0, get_store_ms);
         Self {
             env: engine.get_env().clone(),
             store: engine.get_store().clone(),
             slot_map: engine.get_cluster_record().get_slot_map(),
             client_activity: ClientActivity::new(engine.get_cluster_record().namespace_count),
-            start_ms: engine.get_env().get_unix_ms(),
+            start_ms: engine.get_env().get_unix_ms().min(store_ms),
             engine,
             key: hash_node_id(&config.node_id),
             config,

@@ -60,8 +60,9 @@ pub(crate) async fn register_process(
         process_id: env.next_u64().max(1),
         disk_id: directory.get_disk_id(),
         joined_ms: env.get_unix_ms(),
-        // The wall clock keeps generations increasing when a registration was lost.
-        generation: env.get_unix_ms(),
+        // A time keeps generations increasing when a registration was lost. The later of two clocks
+        // keeps one slow clock from making this process seem older to `has_served_other_bucket`.
+        generation: env.get_unix_ms().max(store.get_clock_sample().map_or(0, |date| date.unix_ms)),
         incarnation: 0,
         state: NodeState::Active,
         is_failed: false,

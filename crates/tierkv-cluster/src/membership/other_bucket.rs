@@ -42,7 +42,7 @@ pub(crate) async fn has_served_other_bucket(
             Err(ClusterError::Registration { .. }) => return Ok(false),
             result => result?,
         };
-        // A generation is at least the wall clock at the registration.
+        // With one wrong clock, a generation is still no earlier than the registration, and `start_ms` no later than the start.
         let is_candidate = |peer: &&Member| {
             peer.node_id != node_id && !peer.is_terminated() && peer.generation < last.start_ms
         };

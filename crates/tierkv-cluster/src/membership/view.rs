@@ -11,7 +11,7 @@ use tierkv_format::NamespaceId;
 use tokio::time::Instant;
 
 use super::ejection_history::EjectionHistory;
-use super::member::Member;
+use super::member::{Member, NodeState};
 use crate::hash::{NodeKey, mix_hashes};
 use crate::transport::{MAX_BODY_BYTES, OwnerRecord, Update};
 
@@ -29,6 +29,8 @@ pub(crate) struct View {
     ejections: EjectionHistory,
     /// When a live member last became failed.
     failure_time: Option<Instant>,
+    /// When this process learned the record of each forgotten member.
+    forget_times: BTreeMap<NodeKey, Instant>,
 }
 
 impl View {
@@ -40,6 +42,7 @@ impl View {
             member_change_count: 0,
             ejections: EjectionHistory::default(),
             failure_time: None,
+            forget_times: BTreeMap::new(),
         }
     }
 
@@ -69,6 +72,11 @@ impl View {
 
     pub fn has_failure_within(&self, duration: Duration) -> bool {
         self.failure_time.is_some_and(|time| time.elapsed() < duration)
+    }
+
+    /// Returns for how long this process has known that `key` is forgotten.
+    pub fn get_forgotten_duration(&self, key: NodeKey) -> Option<Duration> {
+        self.forget_times.get(&key).map(Instant::elapsed)
     }
 
     pub fn get_owner(&self, namespace: NamespaceId) -> Option<NodeKey> {
@@ -105,6 +113,10 @@ impl View {
                 self.failure_time = Some(Instant::now());
             }
         }
+        match member.state {
+            NodeState::Forgotten => self.forget_times.insert(key, Instant::now()),
+            _ => self.forget_times.remove(&key),
+        };
         self.members.insert(key, Arc::new(member));
         self.member_change_count += 1;
         true

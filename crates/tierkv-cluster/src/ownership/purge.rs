@@ -54,18 +54,10 @@ async fn purge_registered_nodes(ownership: &Arc<Ownership>, namespace: Namespace
         if peer.state == NodeState::Forgotten {
             let registration = ownership.membership.refresh_member(&peer.node_id).await;
             let delay = ownership.node.engine.get_ended_process_delay();
-            // `node forget` raises the generation to the time at which it runs.
-            let get_age = |member: &Member| {
-                Duration::from_millis(
-                    ownership.node.env.get_unix_ms().saturating_sub(member.generation),
-                )
-            };
-            return registration.is_some_and(|member| {
-                member.state == NodeState::Forgotten
-                    && get_age(&member) >= delay
-                    // A repair may have run between `node forget` and this node's first start.
-                    && ownership.node.start_time.elapsed() >= delay
-            });
+            // Only this process's own timer counts: the record's generation comes from other clocks.
+            let duration = ownership.membership.lock_view().get_forgotten_duration(peer.key);
+            return registration.is_some_and(|member| member.state == NodeState::Forgotten)
+                && duration >= Some(delay);
         }
         let purge =
             ownership.transport.get_outcome(&peer, Body::Purge(namespace.into()), PEER_ATTEMPTS);

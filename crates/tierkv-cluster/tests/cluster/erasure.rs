@@ -6,6 +6,7 @@ use tokio::time::sleep;
 
 use crate::client::{Reply, Request};
 use crate::harness::{SECOND, TestCluster, wait_until};
+use crate::process::Process;
 
 #[tokio::test(start_paused = true)]
 async fn erasure_stays_pending_until_a_dead_node_returns_or_is_forgotten() {
@@ -29,6 +30,31 @@ async fn erasure_stays_pending_until_a_dead_node_returns_or_is_forgotten() {
             cluster.start_node(3).await;
         }
         wait_until("the second erasure", || namespace.is_erased(receipt_ms)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn erasure_waits_for_the_late_uploads_of_a_forgotten_node_whatever_the_clocks_show() {
+    const DAY_MS: i64 = 86_400_000;
+    for (node_offset_ms, operator_offset_ms) in [(0, -DAY_MS), (0, DAY_MS), (DAY_MS, 0)] {
+        let case = format!("{node_offset_ms} ms, {operator_offset_ms} ms");
+        let mut cluster = TestCluster::create(1, 3).await;
+        cluster.engine_config.default_settings.erasure_deadline = 20 * SECOND;
+        cluster.engine_config.late_upload_window = 100 * SECOND;
+        cluster.start_nodes(0..3).await;
+        cluster.try_start_node(3, cluster.create_config(3), node_offset_ms).await.unwrap();
+        sleep(200 * SECOND).await;
+        cluster.kill_node(3);
+        sleep(5 * SECOND).await;
+        let (_, operator_env) = Process::create(&cluster.env, operator_offset_ms);
+        let true_env = std::mem::replace(&mut cluster.env, operator_env);
+        cluster.forget_node(3).await.unwrap();
+        cluster.env = true_env;
+        let namespace = cluster.get_node(0).cluster.list_owned_namespaces().remove(0);
+        let receipt_ms = namespace.get_time_ms();
+        sleep(95 * SECOND).await;
+        assert!(!namespace.is_erased(receipt_ms), "{case}");
+        wait_until(&case, || namespace.is_erased(receipt_ms)).await;
     }
 }
 

@@ -48,6 +48,28 @@ async fn node_with_a_new_disk_refuses_a_restored_bucket_that_its_peers_recognize
 }
 
 #[tokio::test(start_paused = true)]
+async fn one_wrong_clock_at_a_start_does_not_discard_the_guard() {
+    const HOUR_MS: i64 = 3_600_000;
+    for (owner_offset_ms, peer_offset_ms) in [(HOUR_MS, 0), (0, -HOUR_MS)] {
+        let mut cluster = TestCluster::create(1, 3).await;
+        cluster.configure_node = |index, config| config.entry_only = index == 1;
+        cluster.start_nodes([0]).await;
+        cluster.execute_everywhere(0, Request::Increment, Some(1)).await;
+        cluster.shut_down_node(0).await;
+        let backup = cluster.copy_bucket();
+        cluster.try_start_node(0, cluster.create_config(0), owner_offset_ms).await.unwrap();
+        cluster.execute_everywhere(0, Request::Delete, None).await;
+        sleep(5 * SECOND).await;
+        cluster.shut_down_node(0).await;
+        cluster.restore_bucket(backup);
+        cluster.try_start_node(1, cluster.create_config(1), peer_offset_ms).await.unwrap();
+        cluster.start_node(0).await;
+        sleep(10 * SECOND).await;
+        assert_eq!(cluster.count_takeovers(), 0, "{owner_offset_ms} ms, {peer_offset_ms} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn new_node_asks_peers_about_many_restored_namespaces_at_once() {
     let cluster = TestCluster::create(1, 60).await;
     let backup = cluster.copy_bucket();
@@ -105,6 +127,8 @@ async fn cluster_that_refuses_an_old_copy_keeps_the_logs_of_its_streams() {
 async fn create_copy(original: &TestCluster, objects: Vec<(String, Bytes)>) -> TestCluster {
     let mut copy = TestCluster::create(2, original.record.namespace_count).await;
     copy.restore_bucket(objects);
+    // The clock of a new store starts at a fixed date.
+    copy.backend.set_clock_offset_ms((original.env.get_unix_ms() - copy.env.get_unix_ms()) as i64);
     (copy.env, copy.network) = (original.env.clone(), original.network.clone());
     copy.record = original.record.clone();
     copy.get_disk(2).restore_snapshot(original.get_disk(2).take_snapshot());
