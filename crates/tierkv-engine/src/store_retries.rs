@@ -21,7 +21,9 @@ pub fn is_transient(error: &EngineError) -> bool {
         EngineError::Store(StoreError::Unavailable { .. })
             | EngineError::Read(ReadError::Tree(TreeError::Unavailable(_)))
             | EngineError::Timeout(_)
-            | EngineError::Clock(ClockError::NoDate | ClockError::Store(_))
+            | EngineError::Clock(
+                ClockError::NoDate | ClockError::SlowReplies | ClockError::Store(_)
+            )
     )
 }
 

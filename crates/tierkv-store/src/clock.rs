@@ -50,6 +50,13 @@ impl ClockSample {
         let range = self.get_range_ms(now);
         range.start().saturating_sub(unix_ms).max(unix_ms.saturating_sub(*range.end()))
     }
+
+    /// Like [`Self::get_distance_ms`], for the least favorable instant of the round trip.
+    pub fn get_max_distance_ms(&self, unix_ms: u64, now: Instant) -> u64 {
+        let range = self.get_range_ms(now);
+        let distance_ms = range.start().abs_diff(unix_ms).max(range.end().abs_diff(unix_ms));
+        distance_ms.saturating_sub(self.resolution_ms)
+    }
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -64,6 +71,10 @@ pub enum ClockError {
         "the store sent no Date header within {MAX_ROUND_TRIP:?}, so the time is not validated"
     )]
     NoDate,
+    #[error(
+        "the store's replies are too slow for their Date header to validate this machine's clock"
+    )]
+    SlowReplies,
     #[error("cannot read the store's clock: {0}")]
     Store(StoreError),
 }
@@ -117,13 +128,17 @@ impl Store {
     /// Returns the Unix time in milliseconds for a tool, or an error unless this machine's clock and
     /// the store's agree. The result is later than neither clock, to the resolution of a date.
     pub async fn read_validated_time_ms(&self) -> Result<u64, ClockError> {
-        let sample = self.read_clock().await?;
-        let (local_ms, now) = (self.executor.env.get_unix_ms(), Instant::now());
-        if sample.get_distance_ms(local_ms, now) > STORE_CLOCK_TOLERANCE_MS {
-            return Err(ClockError::Disagreement { local_ms, store_ms: sample.unix_ms });
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let sample = self.read_clock().await?;
+            let (local_ms, now) = (self.executor.env.get_unix_ms(), Instant::now());
+            if sample.get_distance_ms(local_ms, now) > STORE_CLOCK_TOLERANCE_MS {
+                return Err(ClockError::Disagreement { local_ms, store_ms: sample.unix_ms });
+            } else if sample.get_max_distance_ms(local_ms, now) <= STORE_CLOCK_TOLERANCE_MS {
+                // Extrapolating the date to `now` would trust the monotonic clock.
+                return Ok(local_ms.min(*sample.get_range_ms(sample.received_at).end()));
+            }
         }
-        // Extrapolating the date to `now` would trust the monotonic clock.
-        Ok(local_ms.min(*sample.get_range_ms(sample.received_at).end()))
+        Err(ClockError::SlowReplies)
     }
 }
 
@@ -133,6 +148,16 @@ mod tests {
 
     use super::*;
     use crate::{Fault, FaultRule, MemoryBackend};
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_reply_validates_no_clock() {
+        let (env, backend) = (Env::for_test(1), MemoryBackend::new(1));
+        let store = backend.create_store(&env);
+        backend.set_clock_offset_ms(-4000);
+        backend.set_faults([FaultRule::new(Fault::Latency(Duration::from_secs(3)))]);
+        let result = store.read_validated_time_ms().await;
+        assert!(matches!(result, Err(ClockError::SlowReplies)), "{result:?}");
+    }
 
     #[tokio::test(start_paused = true)]
     async fn validated_time_needs_a_new_date_that_agrees_with_the_local_clock() {

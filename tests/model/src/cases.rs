@@ -164,6 +164,7 @@ pub fn list_cases() -> Vec<Case> {
             WitnessVotesAcrossGap,
             ServeDisputedKey,
             DeleteWritesNothing,
+            IgnoreBootClock,
         ]
     }));
     cases.extend(list_small_cases("clock", clock::Clock, {

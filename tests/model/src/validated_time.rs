@@ -14,6 +14,7 @@ pub enum Defect {
     WitnessVotesAcrossGap,
     ServeDisputedKey,
     DeleteWritesNothing,
+    IgnoreBootClock,
 }
 
 #[derive(Clone, Copy)]
@@ -50,6 +51,7 @@ pub struct State {
     was_reported_expired: bool,
     was_reported_in_outage: bool,
     was_deleted: bool,
+    has_expired_during_freeze: bool,
     has_returned: bool,
 }
 
@@ -123,6 +125,17 @@ impl Protocol for ValidatedTime {
                 }
             });
         }
+        if !state.is_true_time_past && state.wrong_clocks == WrongClocks::Nodes {
+            steps.add(ENVIRONMENT, "the expiry time passes while all nodes are frozen", |state| {
+                (state.is_true_time_past, state.is_store_past) = (true, true);
+                state.has_expired_during_freeze = true;
+                for node in state.nodes.iter_mut().filter(|_| !has_defect(Defect::IgnoreBootClock))
+                {
+                    node.is_monotonic_past = node.is_monotonic_past.and(Some(true));
+                    node.has_gap = true;
+                }
+            });
+        }
         for index in 0..2 {
             let (is_past, may_be_past) = self.compute_bounds(state, index);
             if is_past == may_be_past {
@@ -144,7 +157,8 @@ impl Protocol for ValidatedTime {
             steps.add(0, "returns the value", |state| {
                 let is_protected =
                     state.was_reported_expired && state.wrong_clocks != WrongClocks::All;
-                state.has_returned |= is_protected || state.was_deleted;
+                state.has_returned |=
+                    is_protected || state.was_deleted || state.has_expired_during_freeze;
             });
         }
         if state.is_store_down {

@@ -125,6 +125,49 @@ async fn time_to_live_from_clocks_that_were_both_frozen_is_not_acknowledged() {
     }
 }
 
+/// Simulates a freeze of all machines for 20 s, which only their boot clocks and the store's clock count.
+fn freeze_machines(cluster: &TestCluster) {
+    cluster.backend.set_clock_offset_ms(20_000);
+    for node in cluster.list_running_nodes() {
+        *node.process.suspension_time.lock() = 20 * SECOND;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn data_that_expired_during_a_freeze_is_neither_returned_nor_used() {
+    let bugs = [None, cfg!(debug_assertions).then_some("suspension_ignored")];
+    for (node_count, bug) in [1, 3].into_iter().flat_map(|count| bugs.map(|bug| (count, bug))) {
+        tierkv_runtime::instrument::plant_bug(bug);
+        let cluster = TestCluster::start(1, node_count).await;
+        let namespace = cluster.list_owned_namespaces(0)[0];
+        cluster.execute(0, namespace, Request::SetExpiring { time_to_live_ms: 5000 }).await;
+        freeze_machines(&cluster);
+        let requests =
+            [Request::Get, Request::Increment].map(|each| cluster.send_request(0, namespace, each));
+        let replies = futures::future::join_all(requests).await;
+        let is_revived = replies.iter().any(|reply| matches!(reply, Reply::Value(Some(1 | 2))));
+        assert_eq!(is_revived, bug.is_some(), "{node_count} nodes: {replies:?}");
+
+        for node in cluster.list_running_nodes() {
+            node.process.clock_offset_ms.store(20_000, Ordering::Relaxed);
+        }
+        let value = cluster.execute(0, namespace, Request::Get).await;
+        assert_eq!(value, bug.map(|_| 2), "{node_count} nodes");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn earlier_wrong_date_of_the_store_does_not_hide_a_freeze() {
+    let cluster = TestCluster::start(1, 1).await;
+    cluster.backend.set_clock_offset_ms(3_600_000);
+    sleep(3 * SECOND).await;
+    cluster.backend.set_clock_offset_ms(0);
+    sleep(20 * SECOND).await;
+    freeze_machines(&cluster);
+    let reply = cluster.send_request(0, 0, Request::SetExpiring { time_to_live_ms: 18_000 }).await;
+    assert!(!matches!(reply, Reply::Value(_)), "{reply:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn store_whose_date_alternates_interrupts_the_writes_only_once() {
     let cluster = TestCluster::start(1, 1).await;

@@ -6,6 +6,7 @@
 mod namespace_clock;
 mod queued_expiries;
 mod source;
+mod suspension;
 mod validator;
 #[cfg(test)]
 mod validator_tests;

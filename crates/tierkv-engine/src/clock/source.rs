@@ -11,6 +11,7 @@ use tierkv_store::{ClockLimit, ClockSample, STORE_CLOCK_TOLERANCE_MS, Store};
 use tokio::time::{Instant, sleep};
 
 use super::queued_expiries::StoreOffsetPeak;
+use super::suspension::SuspensionMeter;
 use super::validator::{MAX_GAP_MS, PeerClock, Readings, UNKNOWN_TIME, Validator};
 use super::{MAX_CLOCK_LEAD_MS, TimeBounds};
 
@@ -47,6 +48,7 @@ pub struct TimeSource {
     store: Store,
     max_skew_ms: AtomicU64,
     origin: Instant,
+    suspensions: SuspensionMeter,
     validated_at_ms: AtomicU64,
     /// The validated time minus the time since `origin`, modulo 2^64.
     offset_ms: AtomicU64,
@@ -67,6 +69,7 @@ impl TimeSource {
             store: store.clone(),
             max_skew_ms: 0.into(),
             origin,
+            suspensions: SuspensionMeter::new(env),
             validated_at_ms: DISPUTED.into(),
             offset_ms: 0.into(),
             wall_offset_ms: env.get_unix_ms().into(),
@@ -105,10 +108,13 @@ impl TimeSource {
     #[inline]
     pub fn get_time(&self) -> TimeBounds {
         let wall_offset_ms = self.wall_offset_ms.load(Ordering::Acquire);
+        let boot_ms = self.suspensions.read_boot_ms(&self.env);
+        let (wall_ms, elapsed_ms) = (self.env.get_unix_ms(), self.get_elapsed_ms());
+        // An update ends the validation before it marks a suspension as reported.
+        let is_suspended = self.suspensions.find_suspension_ms(boot_ms, elapsed_ms).is_some();
         let validated_at_ms = self.validated_at_ms.load(Ordering::Acquire);
         let offset_ms = self.offset_ms.load(Ordering::Relaxed);
-        let (wall_ms, elapsed_ms) = (self.env.get_unix_ms(), self.get_elapsed_ms());
-        if is_forward_step(wall_offset_ms, wall_ms.wrapping_sub(elapsed_ms)) {
+        if is_suspended || is_forward_step(wall_offset_ms, wall_ms.wrapping_sub(elapsed_ms)) {
             return self.lock_updated_state().time;
         } else if elapsed_ms.wrapping_sub(validated_at_ms) <= MAX_GAP_MS {
             return TimeBounds::from_time(offset_ms.wrapping_add(elapsed_ms));
@@ -236,8 +242,15 @@ impl TimeSource {
     fn update_state(&self, state: &mut State) {
         // In this order, a preemption between the readings makes no clock seem fast.
         let (store, wall_ms) = (self.store.get_clock_sample(), self.env.get_unix_ms());
-        let now = Instant::now();
+        let (boot_ms, now) = (self.suspensions.read_boot_ms(&self.env), Instant::now());
         let elapsed_ms = (now - self.origin).as_millis() as u64;
+        if let Some(suspension_ms) = self.suspensions.find_suspension_ms(boot_ms, elapsed_ms) {
+            record_probe("engine.suspension");
+            self.validated_at_ms.store(DISPUTED, Ordering::Release);
+            self.suspensions.mark_reported(suspension_ms);
+            state.validator.add_suspension(suspension_ms, now);
+        }
+        self.suspensions.discard_monotonic_jump(&self.env, elapsed_ms);
         let wall_offset_ms = wall_ms.wrapping_sub(elapsed_ms);
         if is_forward_step(self.wall_offset_ms.load(Ordering::Relaxed), wall_offset_ms) {
             record_probe("engine.wall_clock_step");
@@ -245,11 +258,9 @@ impl TimeSource {
             state.validator.discard_samples_before(now);
         }
         self.wall_offset_ms.store(wall_offset_ms, Ordering::Release);
-        let mut peak_offset_ms = i64::MIN;
-        if let Some(sample) = store {
-            let offset_ms = self.get_store_offset_ms(&sample, now);
+        let store_offset_ms = store.map(|sample| self.get_store_offset_ms(&sample, now));
+        if let Some(offset_ms) = store_offset_ms {
             self.store_offset_ms.store(offset_ms as u64, Ordering::Relaxed);
-            peak_offset_ms = state.store_offset_peak.record_offset(offset_ms, now);
         }
         let Some(peers) = state.peers.clone() else { return state.validator.advance_to(now) };
         let readings = Readings { now, wall_ms, store, peers, max_skew_ms: self.get_max_skew_ms() };
@@ -268,7 +279,18 @@ impl TimeSource {
             self.offset_ms.store(time.now_ms.wrapping_sub(elapsed_ms), Ordering::Relaxed);
             self.validated_at_ms.store(elapsed_ms, Ordering::Release);
         }
-        let expected_offset_ms = peak_offset_ms.max(time.latest_ms as i64 - elapsed_ms as i64);
+        // An earlier peak would hide a freeze during the gap that has made the date unusable.
+        let peak_offset_ms = match store.filter(|date| state.validator.is_sample_usable(date, now))
+        {
+            Some(_) => store_offset_ms
+                .map(|offset_ms| state.store_offset_peak.record_offset(offset_ms, now)),
+            None => {
+                state.store_offset_peak = StoreOffsetPeak::default();
+                store_offset_ms
+            }
+        };
+        let expected_offset_ms =
+            peak_offset_ms.unwrap_or(i64::MIN).max(time.latest_ms as i64 - elapsed_ms as i64);
         self.expected_offset_ms.store(expected_offset_ms, Ordering::Release);
         if !time.is_disputed() {
             return;

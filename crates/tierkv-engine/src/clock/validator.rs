@@ -78,6 +78,17 @@ impl Readings {
             && !is_bug_planted("clock_step_ignores_peers")
     }
 
+    /// Returns whether the wall clock is near `store` wherever in its round trip the date was taken, or
+    /// else near the clock of a peer.
+    fn is_wall_clock_confirmed(&self, store: &ClockSample) -> bool {
+        let mut peer_samples =
+            self.peers.iter().flat_map(|peer| peer.monotonic.iter().chain([&peer.wall]));
+        let is_certainly_near = |sample: &ClockSample| {
+            sample.get_max_distance_ms(self.wall_ms, self.now) <= self.get_tolerance_ms()
+        };
+        is_certainly_near(store) || peer_samples.any(is_certainly_near)
+    }
+
     /// Returns whether the wall clock agrees with `reference`, or a peer's shows that it is the wrong one.
     fn has_supporting_wall_clock(&self, reference: &ClockSample) -> bool {
         let mut times = self.list_peer_wall_times().chain([self.wall_ms]);
@@ -160,6 +171,13 @@ impl Validator {
         }
     }
 
+    /// Records that the monotonic clock was stopped for `duration_ms` before `now`, by the boot clock alone.
+    pub fn add_suspension(&mut self, duration_ms: u64, now: Instant) {
+        self.monotonic_ms = self.monotonic_ms.map(|time_ms| time_ms + duration_ms);
+        self.unconfirmed_ms += duration_ms as i64;
+        self.discard_samples_before(now);
+    }
+
     /// Call it if the monotonic clock may have jumped or stopped before `time`.
     pub fn discard_samples_before(&mut self, time: Instant) {
         self.first_sample_time = Some(time);
@@ -216,6 +234,7 @@ impl Validator {
             Some(monotonic_ms) => self.accept_monotonic_time(readings, monotonic_ms, store),
             // The first validation, or a correction, as after a frozen machine resumes.
             None if is_wall_near
+                && readings.is_wall_clock_confirmed(store)
                 && !self.is_waiting_for_peers
                 && !readings.is_contradicted_by_peers(store) =>
             {

@@ -87,6 +87,25 @@ impl Clocks {
 }
 
 #[test]
+fn slow_reply_validates_a_first_wall_clock_only_together_with_a_peer() {
+    for (wall_error_ms, peer_count) in [(5500, 0), (5500, 2), (0, 0), (0, 2)] {
+        let mut clocks =
+            Clocks { wall_error_ms, peer_count, store_error_ms: None, ..Clocks::new() };
+        clocks.true_ms += 3000;
+        clocks.now += Duration::from_secs(3);
+        let sample = clocks.create_sample(0, 1000);
+        clocks.store_sample =
+            Some(ClockSample { sent_at: clocks.now - Duration::from_secs(3), ..sample });
+        match (wall_error_ms, peer_count) {
+            (0, 2) => clocks.expect_exact_time(),
+            _ => clocks.expect_dispute(),
+        }
+        (clocks.wall_error_ms, clocks.store_error_ms) = (0, Some(0));
+        clocks.expect_exact_time();
+    }
+}
+
+#[test]
 fn bounds_contain_the_true_time_unless_the_store_and_every_node_share_an_error() {
     let errors = [-YEAR_MS, -5000, 0, 5000, YEAR_MS];
     for index in 0..2 * errors.len().pow(3) {
