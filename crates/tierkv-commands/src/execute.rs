@@ -72,6 +72,15 @@ fn may_remove_without_entry(id: CommandId) -> bool {
     )
 }
 
+/// Returns whether the reply to the read `id` of `record` may be the time until an expiry.
+fn returns_remaining_time(id: CommandId, record: RecordRef<'_>) -> bool {
+    match id {
+        CommandId::Ttl | CommandId::PTtl => record.get_expiry().key_ms.is_some(),
+        CommandId::HTtl | CommandId::HPTtl => record.get_expiry().earliest_field_ms.is_some(),
+        _ => false,
+    }
+}
+
 /// Executes a command of kind [`CommandKind::Read`] or [`CommandKind::Write`] and writes its
 /// reply. Returns false if the reply is an error, in which case `keyspace` is unchanged.
 pub fn execute(
@@ -91,6 +100,9 @@ pub fn execute(
             .collect();
         let views: SmallVec<[_; 4]> =
             records.iter().map(|record| record.as_ref().map(Record::view)).collect();
+        if views.iter().flatten().any(|record| returns_remaining_time(command.id, *record)) {
+            keyspace.record_time_in_reply();
+        }
         return execute_read(command, arguments, &views, now_ms, writer);
     }
     keyspace.record_write_command();

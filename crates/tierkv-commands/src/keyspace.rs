@@ -26,6 +26,9 @@ pub trait Keyspace {
         expiry_ms
     }
 
+    /// Says that the reply shows [`Self::get_time_ms`], so that it is wrong if that is uncertain.
+    fn record_time_in_reply(&mut self) {}
+
     /// Returns whether the stored format has sorted sets, sets and lists.
     fn allows_collections(&self) -> bool {
         true

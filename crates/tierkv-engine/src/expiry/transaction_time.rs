@@ -48,11 +48,16 @@ impl TransactionTime {
         expiry_ms
     }
 
+    /// Fails the transaction if its time is disputed. Its request ID then gets no record.
+    pub fn require_undisputed_time(&mut self) {
+        self.depends_on_dispute |= self.bounds.is_disputed();
+    }
+
     /// Records that a script has read the time. It may have derived any write from it, so the commit
     /// is checked against the store's clock like that of a relative TTL (X4). A disputed time fails the
     /// whole transaction, so that no request record holds the script's error.
     pub fn record_time_read(&mut self) {
-        self.depends_on_dispute |= self.bounds.is_disputed();
+        self.require_undisputed_time();
         self.has_relative_expiry = true;
     }
 

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tierkv_commands::{Arguments, CommandError, CommandId, Protocol, ReplyWriter, parse_integer};
+use tierkv_engine::TimeBounds;
 use tokio::time::Instant;
 
 use super::library::Library;
@@ -36,7 +37,7 @@ pub(super) const STATELESS_COMMANDS: [CommandId; 8] = [
     CommandId::Asking,
 ];
 
-pub(super) const DISPUTED_TIME_ERROR: &str = "UNAVAILABLE the clocks disagree; see `tierkv status`";
+const DISPUTED_TIME_ERROR: &str = "UNAVAILABLE the clocks disagree; see `tierkv status`";
 
 /// The wait of an `AUTH` or `HELLO` whose address has sent too many wrong passwords.
 #[derive(Clone, Copy)]
@@ -124,14 +125,18 @@ fn parse_attribute(bytes: &[u8], attribute_name: &str) -> HandlerResult<String> 
 pub(super) fn run_stateless_command(
     id: CommandId,
     arguments: Arguments<'_>,
-    now_ms: u64,
+    time: TimeBounds,
     writer: &mut ReplyWriter<'_>,
 ) -> HandlerResult<()> {
     match (id, arguments.len()) {
         (CommandId::Ping, 1) => writer.write_simple("PONG"),
         (CommandId::Ping | CommandId::Echo, 2) => writer.write_bulk(arguments.get(1)),
         (CommandId::Ping, _) => return Err(CommandError::WrongArity("ping").into()),
-        (CommandId::Time, _) => write_time(now_ms.saturating_mul(1000), writer),
+        // Clients derive absolute expiry times and request IDs from it.
+        (CommandId::Time, _) if time.is_disputed() => {
+            return Err(Refusal::Fixed(DISPUTED_TIME_ERROR));
+        }
+        (CommandId::Time, _) => write_time(time.now_ms.saturating_mul(1000), writer),
         (CommandId::Select, _) => match parse_integer(arguments.get(1)) {
             Some(0) => writer.write_ok(),
             Some(_) => return Err(Refusal::Fixed("ERR DB index is out of range")),

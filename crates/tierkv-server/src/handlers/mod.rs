@@ -336,13 +336,8 @@ impl Session {
                 } else if id == CommandId::Ping {
                     self.watch_guard.record_ping();
                 }
-                // `tierkv import` derives its TTLs and request IDs from `TIME`.
                 let time = self.worker.server.engine.get_time_source().get_time();
-                if id == CommandId::Time && time.is_disputed() {
-                    return Err(Refusal::Fixed(client::DISPUTED_TIME_ERROR));
-                }
-                let now_ms = time.now_ms;
-                client::run_stateless_command(id, arguments, now_ms, &mut self.get_writer())?;
+                client::run_stateless_command(id, arguments, time, &mut self.get_writer())?;
             }
         }
         Ok(())

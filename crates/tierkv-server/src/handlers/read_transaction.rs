@@ -1,7 +1,7 @@
 //! Transactions that only read. Like single reads they use the published state, so they wait for no commit.
 
 use tierkv_commands::{CommandKind, ReplyWriter};
-use tierkv_engine::Snapshot;
+use tierkv_engine::{Snapshot, TimeBounds};
 use tierkv_format::OwnedKey;
 
 use super::client::run_stateless_command;
@@ -36,15 +36,20 @@ impl Session {
         let read = held.guard.get_namespace().read_in_sequence(&keys, &mut self.read_sequence);
         let read = StartedRead { read, confirmation, guard: held.guard.clone() };
         let cost = Cost { request_bytes: script.size_bytes, read_count: keys.len() };
-        let wall_ms = self.worker.server.env.get_unix_ms();
+        let time = self.worker.server.engine.get_time_source().get_time();
         self.queue_read_reply(request, slot, read, cost, move |snapshot, writer| {
-            render_script(&script, snapshot, wall_ms, writer);
+            render_script(&script, snapshot, time, writer);
         });
         Flow::Started
     }
 }
 
-fn render_script(script: &Script, snapshot: &Snapshot, wall_ms: u64, writer: &mut ReplyWriter<'_>) {
+fn render_script(
+    script: &Script,
+    snapshot: &Snapshot,
+    time: TimeBounds,
+    writer: &mut ReplyWriter<'_>,
+) {
     let (start, mut work_bytes) = (writer.get_length(), 0);
     writer.write_array_header(script.list_commands().len());
     let mut remaining_records = &snapshot.records[..];
@@ -62,7 +67,7 @@ fn render_script(script: &Script, snapshot: &Snapshot, wall_ms: u64, writer: &mu
                 return writer.write_error(format_args!("ERR {TOO_MUCH_WORK}"));
             }
             render_records(command, arguments, records, snapshot.now_ms, writer);
-        } else if let Err(refusal) = run_stateless_command(command.id, arguments, wall_ms, writer) {
+        } else if let Err(refusal) = run_stateless_command(command.id, arguments, time, writer) {
             writer.write_error(refusal);
         }
     }

@@ -185,6 +185,37 @@ async fn only_commands_that_depend_on_the_disputed_interval_fail() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn disputed_time_reaches_no_reply_through_a_transaction_script_or_pipeline() {
+    let deployment = create_deployment();
+    let [node] = deployment.start_nodes().await;
+    let mut client = node.connect();
+    client.run_pipeline(&["SET {a}key 1 EX 600", "HSETEX {a}hash EX 600 FIELDS 1 a 1"]).await;
+    deployment.backend.set_clock_offset_ms(-3_600_000);
+    sleep(20 * SECOND).await;
+    let script_request = "ONCE {a}key first EVAL return(redis.call('time')[1]) 1 {a}key";
+    let pipelines: [&[&str]; 9] = [
+        &["MULTI", "TIME", "EXEC"],
+        &["MULTI", "GET {a}plain", "TIME", "EXEC"],
+        &["MULTI", "INCR {a}plain", "TIME", "EXEC"],
+        &["MULTI", "INCR {a}plain", "TTL {a}key", "EXEC"],
+        &["MULTI", "INCR {a}plain", "HPTTL {a}hash FIELDS 1 a", "EXEC"],
+        &["INCR {a}key", "PTTL {a}key"],
+        &["EVAL return(redis.call('ttl',KEYS[1])) 1 {a}key"],
+        &["EVAL_RO return(redis.call('httl',KEYS[1],'FIELDS',1,'a')) 1 {a}hash"],
+        &[script_request],
+    ];
+    for commands in pipelines {
+        let reply = node.connect().run_pipeline(commands).await.pop().unwrap();
+        assert!(reply.contains(DISPUTED), "{commands:?}: {reply}");
+    }
+    let replies = client.run_pipeline(&["MULTI", "INCR {a}plain", "TTL {a}plain", "EXEC"]).await;
+    assert_eq!(replies[3], "*[:1 :-1]");
+    deployment.backend.set_clock_offset_ms(0);
+    sleep(5 * SECOND).await;
+    assert!(client.call(script_request).await.starts_with("$18"));
+}
+
+#[tokio::test(start_paused = true)]
 async fn delete_while_the_namespace_clock_lags_applies_to_a_source_from_before_it() {
     let deployment = create_deployment();
     let [node] = deployment.start_nodes().await;

@@ -10,7 +10,7 @@ use tierkv_commands::{
     Arguments, Command, CommandId, CommandKind, Keyspace, OwnedArguments, Protocol, ReplyWriter,
     execute,
 };
-use tierkv_engine::{BlockPolicy, Transaction, WriteError};
+use tierkv_engine::{BlockPolicy, TimeBounds, Transaction, WriteError};
 use tierkv_format::{KeyHasher, RequestId};
 use tierkv_lua::Outcome;
 use tierkv_runtime::instrument::record_probe;
@@ -40,16 +40,16 @@ pub(super) struct Step {
 }
 
 impl Step {
-    pub fn run_stateless(&self, now_ms: u64, writer: &mut ReplyWriter<'_>) {
+    pub fn run_stateless(&self, time: TimeBounds, writer: &mut ReplyWriter<'_>) {
         if let Err(refusal) =
-            run_stateless_command(self.command.id, self.arguments.view(), now_ms, writer)
+            run_stateless_command(self.command.id, self.arguments.view(), time, writer)
         {
             writer.write_error(refusal);
         }
     }
 
     fn run(&self, keyspace: &mut TransactionKeyspace<'_, '_>, writer: &mut ReplyWriter<'_>) {
-        let (arguments, now_ms) = (self.arguments.view(), keyspace.get_time_ms());
+        let arguments = self.arguments.view();
         if self.command.id == CommandId::Erase {
             run_erase(arguments, keyspace.hasher, keyspace.transaction, writer);
         } else if self.command.id == CommandId::Import {
@@ -59,7 +59,10 @@ impl Step {
         } else if self.command.is_unblock() {
             run_unblock(arguments, keyspace.hasher, keyspace.transaction, writer);
         } else if self.command.kind == CommandKind::Server {
-            self.run_stateless(now_ms, writer);
+            if self.command.id == CommandId::Time {
+                keyspace.record_time_in_reply();
+            }
+            self.run_stateless(keyspace.transaction.time.get_bounds(), writer);
         } else {
             run_data_command(self.command, arguments, keyspace, writer);
         }

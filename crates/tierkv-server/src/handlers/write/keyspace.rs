@@ -79,6 +79,10 @@ impl Keyspace for TransactionKeyspace<'_, '_> {
         self.transaction.time.resolve_expiry_ms(expiry_ms, is_relative)
     }
 
+    fn record_time_in_reply(&mut self) {
+        self.transaction.time.require_undisputed_time();
+    }
+
     fn allows_collections(&self) -> bool {
         self.transaction.features.contains(Feature::Collections)
     }

@@ -9,7 +9,7 @@ use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use super::evaluator::{Step, run_data_command};
 use super::keyspace::TransactionKeyspace;
 use super::script_caller::ScriptCaller;
-use crate::handlers::client::{DISPUTED_TIME_ERROR, run_stateless_command, write_time};
+use crate::handlers::client::{run_stateless_command, write_time};
 use crate::handlers::transaction_work::estimate_work_bytes;
 use crate::scripts::Scripts;
 use crate::security::{AuditEvent, Denial, KeyDigest, KeyRights, list_erased_keys};
@@ -263,9 +263,10 @@ impl ScriptHost<'_, '_, '_> {
             None => (self.scripts.engine.get_time_source().get_time(), None),
         };
         match id {
-            CommandId::Time if time.is_disputed() => writer.write_error(DISPUTED_TIME_ERROR),
-            CommandId::Time => write_time(self.scripts.create_time_us(slot, time.now_ms), writer),
-            _ => run_stateless_command(id, arguments, time.now_ms, writer)
+            CommandId::Time if !time.is_disputed() => {
+                write_time(self.scripts.create_time_us(slot, time.now_ms), writer)
+            }
+            _ => run_stateless_command(id, arguments, time, writer)
                 .unwrap_or_else(|refusal| writer.write_error(refusal)),
         }
     }
