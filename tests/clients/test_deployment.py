@@ -45,11 +45,14 @@ def find_container(kind: str) -> Any:
     return manifest["spec"]["template"]["spec"]["containers"][0]
 
 
-@pytest.mark.parametrize("name", ["tierkv.service", "tierkv-backup.service"])
+@pytest.mark.parametrize(
+    "name", ["tierkv.service", "tierkv-backup.service", "tierkv-haproxy.service"]
+)
 def test_systemd_accepts_the_unit(tmp_path: Path, name: str) -> None:
     assert shutil.which("systemd-analyze"), "needs systemd-analyze on PATH"
     unit = (DEPLOY / "systemd" / name).read_text()
     unit_path = tmp_path / name
+    unit = unit.replace("/usr/sbin/haproxy", str(shutil.which("haproxy")))
     unit_path.write_text(unit.replace("/usr/local/bin/tierkv", TIERKV))
     command = ["systemd-analyze", "verify", "--recursive-errors=no", str(unit_path)]
     result = subprocess.run(command, capture_output=True, text=True)
