@@ -218,6 +218,8 @@ async fn pipeline_of_slow_reads_yields_to_other_tasks() {
     let members = Vec::from_iter((0..30_000).map(|member| member.to_string())).join(" ");
     assert_eq!(nodes[0].connect().call(&format!("SADD {key} {members}")).await, ":30000");
     let commands = vec![format!("SINTERCARD 2 {key} {key}"); READ_COUNT];
+    // The first TLS handshake of a process seeds its random numbers, which takes tens of milliseconds.
+    assert_eq!(nodes[1].connect_to_port(Port::Proxy).call(&format!("SCARD {key}")).await, ":30000");
     tokio::time::resume();
     for (entry_index, port) in [(0, Port::Cluster), (0, Port::Proxy), (1, Port::Proxy)] {
         let mut client = nodes[entry_index].connect_to_port(port);

@@ -2,6 +2,7 @@
 
 mod pipeline_refusal;
 mod timers;
+mod turn_end;
 
 use std::future::poll_fn;
 use std::io;
@@ -16,6 +17,7 @@ use tokio::time::{Instant, timeout};
 
 use self::pipeline_refusal::PipelineRefusal;
 use self::timers::Timers;
+use self::turn_end::TurnEnd;
 use super::batch_runner::{BatchRunner, Budget, Stall};
 use super::forwarding::ConnectionState;
 use super::input::STREAMING_CAPACITY;
@@ -82,8 +84,9 @@ impl<T: Transport> Connection<T> {
         // Tokio's budget would suspend thousands of finished writes one by one, in quadratic time.
         // A turn is bounded instead.
         let result = tokio::task::coop::unconstrained(async {
+            let turn_end = Arc::<TurnEnd>::default();
             while let Turn::Yield = poll_fn(|context| self.poll_turn(context)).await? {
-                tokio::task::yield_now().await;
+                turn_end.wait_for_next_turn().await;
             }
             io::Result::Ok(())
         });
