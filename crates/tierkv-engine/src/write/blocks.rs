@@ -11,7 +11,7 @@ use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use super::inputs::InputReader;
 use super::transaction::Transaction;
 use crate::error::WriteError;
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, Source};
 use crate::statistics::Counters;
 
 /// What happens to a write that would create a row under a blocked key.
@@ -192,6 +192,18 @@ impl Transaction<'_> {
             self.blocks.missing_keys.push(key.to_owned_key());
         }
         has_entry_input && row_kind.is_some()
+    }
+
+    /// Returns whether the ERASE at `entry_key` still blocks writes, and so also the rows of `source`.
+    /// Any writer can claim that its source includes the batch of that ERASE (L10).
+    pub(super) fn is_import_blocked(&self, entry_key: Key<'_>, source: Source) -> bool {
+        let (ledger, source) = (self.blocks.ledger, Source { branch_id: 0, ..source });
+        let Some(start_ms) = ledger.get_block_start_ms(self.get_time_ms()) else { return false };
+        self.get(entry_key).is_some_and(|entry| {
+            is_blocking(ledger, entry, start_ms)
+                && ledger.is_deleted_since(entry, source, 0)
+                && !is_bug_planted("claimed_batch_passes_block")
+        })
     }
 
     /// If a write was blocked, discards all changes and returns the error, so that the request can end

@@ -391,7 +391,10 @@ impl Transaction<'_> {
                 || ledger.is_dropped_since(key, source, cutoff_ms))
         {
             return RowFilter::Cleared;
-        } else if is_deleted(deleted.view()) || is_deleted(erased.view()) {
+        } else if is_deleted(deleted.view())
+            || is_deleted(erased.view())
+            || self.is_import_blocked(erased.view(), source)
+        {
             record_probe("engine.imported_row_dropped");
             return RowFilter::Deleted;
         } else if !is_deleted(summary.view()) {

@@ -195,3 +195,32 @@ async fn key_that_keeps_its_row_is_not_reported_as_erased() {
         client.check_steps(false, &steps).await;
     }
 }
+
+/// Returns the `EXISTS` reply of an erased key after imports that claim each early batch, and a future one.
+async fn import_with_claimed_batches(erase_block: Duration) -> String {
+    let mut deployment = Deployment::default();
+    deployment.engine_config.default_settings.erase_block = erase_block;
+    let [node] = deployment.start_nodes().await;
+    let (mut client, slot) = (node.connect(), tierkv_format::get_slot(b"k"));
+    for command in ["SET k 1", "ERASE k", "SET {k}other 1"] {
+        client.call(command).await;
+    }
+    for batch in (1..10).chain([1_000_000_000]) {
+        let generation = client.call(&format!("TIERKV GENERATION {slot} {batch}")).await;
+        let branch_id = generation.trim_end_matches(']').split(" :").nth(3).unwrap();
+        let import = format!("IMPORT k 0 ACCEPTLOST BATCH {batch} BRANCH {branch_id} STRING v");
+        assert!(client.call(&import).await.starts_with(':'));
+    }
+    client.call("EXISTS k").await
+}
+
+#[tokio::test(start_paused = true)]
+async fn import_that_claims_to_include_the_erase_ends_no_block() {
+    const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+    assert_eq!(import_with_claimed_batches(DAY).await, ":0");
+    assert_eq!(import_with_claimed_batches(Duration::ZERO).await, ":1");
+    if cfg!(debug_assertions) {
+        tierkv_runtime::instrument::plant_bug(Some("claimed_batch_passes_block"));
+        assert_eq!(import_with_claimed_batches(DAY).await, ":1");
+    }
+}
