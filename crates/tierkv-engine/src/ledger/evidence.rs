@@ -98,18 +98,15 @@ impl Namespace {
             let removal_batch =
                 get_batch(&key_entry).max(get_batch(&erase_entry)).unwrap_or(0).max(cleared_batch);
             let erase_ms = match (signed_ms, unbound_ms) {
-                (Some(receipt_ms), _) => match erase_entry.and_then(decode_entry) {
+                // An unreadable entry is an error: `pending` would state that the key is unreadable.
+                (Some(receipt_ms), _) => match decode_entry(erase_entry?)? {
                     // A later ERASE may have followed a restore, so only its completion is evidence.
-                    Ok(Some(LedgerEntry { batch, receipt_ms: Some(erase_ms), .. }))
+                    Some(LedgerEntry { batch, receipt_ms: Some(erase_ms), .. })
                         if erase_ms >= receipt_ms =>
                     {
                         ledger.limit_entry_time(batch, erase_ms)
                     }
-                    Ok(_) => return Ok(ErasureState::Lost),
-                    Err(ReadError::Tree(_)) if receipt_ms >= erased_before_ms => {
-                        return Ok(ErasureState::Pending);
-                    }
-                    Err(error) => return Err(error),
+                    _ => return Ok(ErasureState::Lost),
                 },
                 (None, Some(receipt_ms)) if !has_ledger => receipt_ms,
                 (None, Some(_)) => return Ok(ErasureState::UnboundReceipt),

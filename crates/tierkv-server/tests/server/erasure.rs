@@ -62,3 +62,23 @@ async fn query_does_not_see_the_write_behind_it_in_a_pipeline() {
         .check_pipeline(&[(&query, "+complete"), ("SET key 1", "+OK"), (&query, "-NOTERASED")])
         .await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn readable_key_is_not_pending_while_its_entry_is_unreadable() {
+    let mut deployment = Deployment::default();
+    deployment.engine_config.default_settings.erase_block = Duration::ZERO;
+    let [node] = deployment.start_nodes().await;
+    let query = format!("ERASURE key {}", &node.connect().call("ERASE key").await[1..]);
+    node.cluster.shut_down().await;
+    let [node] = deployment.start_nodes().await;
+    for namespace in node.cluster.list_owned_namespaces() {
+        namespace.flush_memtable().await.unwrap();
+    }
+    let mut client = node.connect();
+    assert_eq!(client.call("SET key 1").await, "+OK");
+    node.backend.set_client_faults([FaultRule::new(Fault::Unavailable).with_key("/table/")]);
+    client.check_pipeline(&[(&query, "-UNAVAILABLE")]).await;
+    node.backend.clear_faults();
+    sleep(Duration::from_secs(10)).await;
+    client.check_pipeline(&[(&query, "-NOTERASED")]).await;
+}
