@@ -112,11 +112,6 @@ impl Admin {
         if plan.is_rollback(options) {
             add_attachments(&mut manifest, streams_with_data);
         }
-        if plan.may_undo_commits(options) {
-            // A copy that does not mirror deletions has every object that erasure has deleted, and a
-            // cache may hold a value that an undone commit wrote to an erased key.
-            manifest.erased_before_ms = 0;
-        }
         // Any number of batches may be lost with a stream. Their keys are all uncertain.
         if plan.is_rollback(options)
             || plan.uncertain.iter().any(|range| range.object.get_stream().is_some())
@@ -147,6 +142,9 @@ impl Admin {
         manifest.erasure_progress = None;
         if plan.may_undo_commits(options) || options.drops_damaged {
             manifest.ledger.iter_mut().for_each(|ledger| ledger.floor_ms = None);
+            // A copy that does not mirror deletions has every object that erasure has deleted. An object
+            // or a cache may hold a value of an erased key whose later write or delete is lost.
+            manifest.erased_before_ms = 0;
         }
         let mut ranges = manifest.tree.runs.iter().flat_map(|run| &run.damage);
         let has_damage = ranges.any(|range| !range.is_dropped);

@@ -200,3 +200,17 @@ async fn loss_of_entries_before_their_index_is_rebuilt_ends_no_block() {
     }
     assert_eq!(count_refusals(&bucket.start_owner(1 << 20).await, "erased", 3).await, 3);
 }
+
+/// The dropped object may hold the delete of a value that followed an ERASE, and that other objects hold.
+#[tokio::test(start_paused = true)]
+async fn drop_of_damage_withdraws_the_erased_time() {
+    let (bucket, owner) = create_bucket().await;
+    drop(owner);
+    let store = bucket.open_admin().await.store;
+    let read_erased_ms =
+        async || tierkv_engine::read_head(&store, 0).await.unwrap().manifest.erased_before_ms;
+    assert!(read_erased_ms().await > 0);
+    bucket.backend.remove_object(&bucket.list_table_segments().await[0]);
+    bucket.repair(true).await;
+    assert_eq!(read_erased_ms().await, 0);
+}
