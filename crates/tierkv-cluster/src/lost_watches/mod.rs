@@ -57,17 +57,12 @@ impl LostWatches {
         }));
     }
 
-    /// Returns whether a watch of one of `positions` was lost recently, and after `start_time`.
+    /// Returns whether a watch of `position` was lost recently, and after `start_time`.
     #[inline]
-    pub fn has_recent_loss(
-        &self,
-        mut positions: impl Iterator<Item = Position>,
-        start_time: Option<Instant>,
-    ) -> bool {
+    pub fn has_recent_loss(&self, position: Position, start_time: Option<Instant>) -> bool {
         self.has_losses.load(Ordering::Acquire) && {
             let threshold = start_time.map(|time| time + LOSS_LIFETIME).max(Some(Instant::now()));
-            let state = self.state.lock();
-            positions.any(|position| state.log.find_expiry_time(position) > threshold)
+            self.state.lock().log.find_expiry_time(position) > threshold
         }
     }
 

@@ -165,7 +165,8 @@ impl Session {
 
     /// Returns to the state of a new connection.
     pub(super) fn reset_state(&mut self) {
-        (self.protocol, self.transaction, self.has_direct_routing) = Default::default();
+        (self.protocol, self.transaction, self.has_direct_routing, self.has_other_database) =
+            Default::default();
         self.take_watches();
         self.set_client_name(String::new());
         self.update_client_info(|info| info.protocol = Protocol::default());
@@ -201,7 +202,8 @@ impl Session {
                 self.router.read_timeout = replacement.read_timeout;
             }
             self.rate_credit.set_limiter(replacement.rate_limiter.clone());
-            let have_rights_changed = user.rights != replacement.rights;
+            let have_rights_changed =
+                user.rights != replacement.rights || user.role != replacement.role;
             self.user = Some(replacement.clone());
             // Its commands were checked against the former rights.
             if have_rights_changed {

@@ -1,7 +1,7 @@
 //! Refuses a transaction whose client may have lost its `WATCH` in a reconnect (W10, W11).
 //! See `journal/lost-watches.md`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tierkv_format::Position;
@@ -19,6 +19,8 @@ const DECLARED_NAME_PREFIX: &str = "tierkv-watch";
 const MAX_DETECTION_DELAY: Duration = Duration::from_secs(10);
 /// How long after a crash the cluster client of redis-py 7 may resend a transaction.
 const MAX_RESEND_DELAY: Duration = Duration::from_secs(120);
+/// A connection with more refused keys forgets the earlier ones, which may then be refused again.
+const MAX_REFUSED_KEY_COUNT: usize = 1024;
 
 const UNDECLARED_ERROR: &str = "ERR this library drops a WATCH when it reconnects; use a separate \
     client whose name starts with 'tierkv-watch', or a user with require_watch";
@@ -37,7 +39,10 @@ pub(super) struct WatchGuard {
     /// The latest `WATCH` broke W10. Some libraries ignore its error.
     is_watch_refused: bool,
     connect_time: Option<Instant>,
-    /// The latest refusal by W11. The client has then ended every earlier watch.
+    /// The latest refusal by W11 of each key. A pooled connection serves several callers, so a refusal
+    /// ends the lost watches of only these keys.
+    refusal_times: BTreeMap<Position, Instant>,
+    /// The latest refusal by W11 of any key.
     refusal_time: Option<Instant>,
 }
 
@@ -68,6 +73,7 @@ impl WatchGuard {
 
     pub fn get_size_bytes(&self) -> usize {
         2 * size_of::<Position>() * self.positions.len()
+            + 2 * size_of::<(Position, Instant)>() * self.refusal_times.len()
     }
 }
 
@@ -129,7 +135,10 @@ impl Session {
         let unwatched_positions = (script.get_positions().iter().map(|(position, _)| *position))
             .filter(|position| !guard.positions.contains(position));
         let lost_watches = self.worker.server.cluster.get_lost_watches();
-        let reason = if lost_watches.has_recent_loss(unwatched_positions, guard.refusal_time)
+        let lost_positions = Vec::from_iter(unwatched_positions.filter(|position| {
+            lost_watches.has_recent_loss(*position, guard.refusal_times.get(position).copied())
+        }));
+        let reason = if !lost_positions.is_empty()
             || (guard.refusal_time.is_none() && is_bug_planted("first_exec_finds_lost_watch"))
         {
             record_probe("server.lost_watch_refused");
@@ -139,7 +148,12 @@ impl Session {
         } else {
             return None;
         };
-        self.watch_guard.refusal_time = Some(Instant::now());
+        let (guard, now) = (&mut self.watch_guard, Instant::now());
+        if guard.refusal_times.len() > MAX_REFUSED_KEY_COUNT {
+            guard.refusal_times.clear();
+        }
+        guard.refusal_times.extend(lost_positions.into_iter().map(|position| (position, now)));
+        guard.refusal_time = Some(now);
         Some(reason)
     }
 

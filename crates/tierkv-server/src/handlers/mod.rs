@@ -6,6 +6,7 @@ mod access;
 mod administration;
 mod client;
 mod cold_rows;
+mod database;
 mod direct_port;
 mod erasure;
 mod forwarded;
@@ -117,6 +118,8 @@ pub(crate) struct Session {
     pub proxy: Option<Box<Proxy>>,
     /// Set by `CLIENT ROUTING DIRECT`.
     has_direct_routing: bool,
+    /// The latest `SELECT` named a database that does not exist.
+    has_other_database: bool,
     pub load_gate: LoadGate,
     pub reply_gate: ReplyGate,
     /// No further command starts; the connection closes once the earlier ones are answered.
@@ -171,6 +174,7 @@ impl Session {
             proxy: None,
             port: Port::Cluster,
             has_direct_routing: false,
+            has_other_database: false,
             load_gate: LoadGate::default(),
             reply_gate: ReplyGate::default(),
             is_closing: false,
@@ -227,16 +231,17 @@ impl Session {
         if !self.rate_credit.has_token() && !self.try_acquire_tokens(request) {
             return Flow::Blocked(Wait::Session);
         }
-        let result = match self.check_permission(request) {
-            Err(refusal) => {
-                self.is_closing |= self.user.as_ref().is_some_and(User::is_revoked);
-                Err(refusal)
-            }
-            Ok(()) => match find_script_command(request).filter(|_| !self.is_link()) {
-                Some(index) => self.start_script_call(request, index, cache_guard),
-                None => self.dispatch_command(request, cache_guard),
-            },
-        };
+        let result =
+            match self.check_permission(request).and_then(|()| self.check_database(request)) {
+                Err(refusal) => {
+                    self.is_closing |= self.user.as_ref().is_some_and(User::is_revoked);
+                    Err(refusal)
+                }
+                Ok(()) => match find_script_command(request).filter(|_| !self.is_link()) {
+                    Some(index) => self.start_script_call(request, index, cache_guard),
+                    None => self.dispatch_command(request, cache_guard),
+                },
+            };
         if self.worker.server.key_sampler.is_active()
             && let (Ok(Flow::Started), Some(key)) = (&result, request.first_key)
             && self.replies.get_last_slot().is_some()

@@ -115,10 +115,15 @@ impl Session {
         let call = if index == 0 { *request } else { self.resolve_once_command(request)? };
         let stored_text;
         let text = if matches!(call.command.id, CommandId::EvalSha | CommandId::EvalShaRo) {
-            let Some(text) = self.find_script_text(call.arguments.get(1))? else {
-                return Ok(Flow::Blocked(Wait::Session));
+            stored_text = match self.find_script_text(call.arguments.get(1)) {
+                Ok(Some(text)) => text,
+                Ok(None) => return Ok(Flow::Blocked(Wait::Session)),
+                // ioredis answers a command's `NOSCRIPT` with an `EVAL` outside the transaction.
+                Err(refusal) if self.is_in_transaction() => {
+                    return Ok(self.defer_refusal(request, &refusal));
+                }
+                Err(refusal) => return Err(refusal),
             };
-            stored_text = text;
             &stored_text[..]
         } else {
             self.worker.server.scripts.add_evaluated_text(call.arguments.get(1));

@@ -24,6 +24,8 @@ pub(super) struct OpenTransaction {
     pub slot: Option<u16>,
     pub is_cross_slot: bool,
     is_aborted: bool,
+    /// The error of a command that got `QUEUED`.
+    deferred_error: Option<String>,
 }
 
 impl OpenTransaction {
@@ -62,6 +64,15 @@ impl Session {
         if let Some(transaction) = &mut self.transaction {
             **transaction = OpenTransaction { is_aborted: true, ..OpenTransaction::default() };
         }
+    }
+
+    /// Answers `request` with `QUEUED`, and makes `EXEC` fail with `refusal`.
+    pub(super) fn defer_refusal(&mut self, request: &Request<'_>, refusal: &Refusal) -> Flow {
+        self.abort_transaction();
+        let transaction = self.transaction.as_mut().expect("a transaction is open");
+        transaction.deferred_error = Some(refusal.to_string());
+        self.get_writer().write_simple("QUEUED");
+        self.finish_immediate(request)
     }
 
     #[inline(never)]
@@ -144,7 +155,10 @@ impl Session {
             transaction.add_slot(watch.get_slot());
             transaction.script.watches.push(watch);
         }
-        if transaction.is_aborted {
+        if let Some(error) = &transaction.deferred_error {
+            let message = format!("EXECABORT Transaction discarded because of: {error}");
+            return Err(Refusal::Formatted(message));
+        } else if transaction.is_aborted {
             return Err(Refusal::Fixed(
                 "EXECABORT Transaction discarded because of previous errors.",
             ));

@@ -186,6 +186,8 @@ async fn reads_and_writes_need_their_own_rights() {
             "ZADD a:z XX XX XX XX XX XX CH 1 m",
             "RENAME a:shared{t} a:{t}",
             "WATCH a:z",
+            "ZREMRANGEBYSCORE a:z 5 6",
+            "ZREMRANGEBYLEX a:z [a [b",
             "ONCE a:z id ZPOPMIN a:z",
             &wrap_in_script("a:{t}", "GET a:shared{t}"),
         ] {
@@ -297,6 +299,17 @@ async fn reload_applies_new_rights_to_open_connections_and_transactions() {
     let steps =
         [("EXEC", "-EXECABORT"), ("SET b:1 1", "-NOPERM"), ("GET b:1", "$null"), ("INCR c:", ":1")];
     client.check_pipeline(&steps).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn reload_that_lowers_the_role_aborts_the_open_transaction() {
+    let [node] = create_deployment().start_nodes().await;
+    let mut client = connect_as(&node, Port::Proxy, "root").await;
+    let restore = "IMPORT k 0 RESTOREERASED 9000000000000 STRING v";
+    client.call("ERASE k").await;
+    client.check_pipeline(&[("MULTI", "+OK"), (restore, "+QUEUED")]).await;
+    node.server.replace_users(load_users(&[("root", "role = 'write'")]));
+    client.check_pipeline(&[("EXEC", "-EXECABORT"), ("GET k", "$null")]).await;
 }
 
 #[cfg(debug_assertions)]

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tierkv_engine::EngineConfig;
-use tierkv_server::ServerConfig;
+use tierkv_server::{Port, ServerConfig};
 
 use crate::client::{CLOSED, Client};
 use crate::harness::{Deployment, start_single_node};
@@ -29,8 +29,8 @@ async fn client_handshakes_get_their_replies() {
         ("CLIENT MAINT_NOTIFICATIONS ON", "+OK"),
         ("CLIENT MAINT_NOTIFICATIONS maybe", "-ERR expected OFF, or ON with RESP3"),
         ("CLIENT ID 1", "-ERR wrong number of arguments for 'client|id'"),
-        ("SELECT 0", "+OK"),
         ("SELECT 1", "-ERR"),
+        ("SELECT 0", "+OK"),
         ("READONLY", "+OK"),
         ("CONFIG GET save WRITE-*", "%[$save $ $write-timeout $3s]"),
         ("CONFIG SET save 1", "-ERR"),
@@ -147,4 +147,26 @@ async fn erase_returns_a_receipt_that_completes_by_the_deadline() {
         .await;
     tokio::time::sleep(erasure_deadline).await;
     assert_eq!(client.call(&query).await, "+complete");
+}
+
+#[tokio::test(start_paused = true)]
+async fn connection_that_selects_another_database_reaches_no_data() {
+    let node = start_single_node(ServerConfig { allow_flush: true, ..Default::default() }).await;
+    for port in [Port::Cluster, Port::Proxy, Port::Shard] {
+        let mut client = node.connect_to_port(port);
+        client.check_pipeline(&[("SET k 0", "+OK"), ("SELECT 1", "-ERR"), ("PING", "+PONG")]).await;
+        for command in ["GET k", "SET k 1", "DEL k", "SCAN 0", "FLUSHDB", "EVAL return(1) 0"] {
+            client.check_pipeline(&[(command, "-ERR only database 0")]).await;
+        }
+        let steps = [
+            ("SELECT 0", "+OK"),
+            ("MULTI", "+OK"),
+            ("SELECT 1", "+QUEUED"),
+            ("SET k 1", "-ERR only database 0"),
+            ("EXEC", "-EXECABORT"),
+            ("RESET", "+RESET"),
+            ("GET k", "$0"),
+        ];
+        client.check_pipeline(&steps).await;
+    }
 }

@@ -235,3 +235,18 @@ async fn node_that_was_declared_failed_refuses_the_first_transaction_of_redis_py
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn pooled_connection_is_refused_for_the_key_of_each_lost_watch() {
+    let [node] = Deployment::default().start_nodes().await;
+    for key in ["a", "b"] {
+        drop(connect_with(&node, Port::Proxy, &[&format!("WATCH {key}")]).await);
+    }
+    sleep(PROPAGATION_TIME).await;
+    let mut client = node.connect_to_port(Port::Proxy);
+    for (key, expected) in
+        [("a", "-NOWATCH"), ("b", "-NOWATCH"), ("a", COMMITTED), ("b", COMMITTED)]
+    {
+        check_transaction(&mut client, key, expected).await;
+    }
+}

@@ -120,3 +120,17 @@ async fn bucket_holds_a_limited_number_of_scripts() {
     ];
     check_pipeline(&node, &steps).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn unknown_script_in_a_transaction_fails_only_its_exec() {
+    let [node] = Deployment::default().start_nodes().await;
+    let steps = [
+        ("MULTI", "+OK"),
+        ("INCR k", "+QUEUED"),
+        ("EVALSHA DIGEST 1 k incr", "+QUEUED"),
+        ("INCR k", "+QUEUED"),
+        ("EXEC", "-EXECABORT Transaction discarded because of: NOSCRIPT"),
+        ("GET k", "$null"),
+    ];
+    check_pipeline(&node, &steps).await;
+}
