@@ -1,21 +1,21 @@
 # A user without the read right read members through range removals
 
-- ID: 0.3/stress-11
+- ID: 0.3/stress-11, connectors-9
 - State: fixed
-- Found by: an independent model tester of access rules
+- Found by: two independent model testers, of access rules and of clients
 - Test: `reads_and_writes_need_their_own_rights` in `crates/tierkv-server/tests/server/access_rules.rs`
 
 ## Symptom
 
-A script removed a range, and raised the count as its error, which undid the removal. A binary search gave a member of 16 digits and its score.
+A script removed a range, and raised the count as its error, which undid the removal. A binary search gave a member of 16 digits and its score. With a probe member, `ZREMRANGEBYRANK` gave a score in 20 calls.
 
 ## Cause
 
-`ZREMRANGEBYSCORE` and `ZREMRANGEBYLEX` counted as writes that reveal only sizes.
+The three removals by range counted as writes that reveal only sizes.
 
 ## Fix
 
-Both need the read right too.
+They need the read right too.
 
 ## Cost
 

@@ -52,8 +52,8 @@ fn get_write_access(id: CommandId, arguments: Arguments<'_>) -> [KeyAccess; 2] {
         SetNx | SetEx | PSetEx | MSet | MSetNx | SetRange | Append | PfAdd => true,
         HSet | HMSet | HSetNx | HSetEx | HDel => true,
         HExpire | HPExpire | HExpireAt | HPExpireAt | HPersist => true,
-        // The count of a removal by score or name range would show the members in that range.
-        ZRem | ZRemRangeByRank | SAdd | SRem => true,
+        // A removal by range shows names and scores, through its count or the rank of a probe member.
+        ZRem | SAdd | SRem => true,
         LPush | RPush | LPushX | RPushX | LSet | LTrim => true,
         Del | Unlink | Expire | PExpire | ExpireAt | PExpireAt | Persist => true,
         _ => false,

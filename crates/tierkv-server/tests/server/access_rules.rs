@@ -188,6 +188,7 @@ async fn reads_and_writes_need_their_own_rights() {
             "WATCH a:z",
             "ZREMRANGEBYSCORE a:z 5 6",
             "ZREMRANGEBYLEX a:z [a [b",
+            "ZREMRANGEBYRANK a:z 0 0",
             "ONCE a:z id ZPOPMIN a:z",
             &wrap_in_script("a:{t}", "GET a:shared{t}"),
         ] {
