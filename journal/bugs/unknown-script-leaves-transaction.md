@@ -15,7 +15,9 @@ A queued `EVALSHA` got `NOSCRIPT` at once, where Valkey answers `QUEUED`. ioredi
 
 ## Fix
 
-The command gets `QUEUED`, and `EXEC` fails with `EXECABORT` and the cause. Nothing applies.
+The command gets `QUEUED`, and `EXEC` gets the error. Nothing applies.
+
+At first `EXEC` got `EXECABORT`. Another model tester showed that the Python package then repeated the transaction for 30 s, instead of raising `NoScriptError` (core-check-2).
 
 ## Cost
 

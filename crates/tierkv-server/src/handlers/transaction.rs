@@ -155,9 +155,8 @@ impl Session {
             transaction.add_slot(watch.get_slot());
             transaction.script.watches.push(watch);
         }
-        if let Some(error) = &transaction.deferred_error {
-            let message = format!("EXECABORT Transaction discarded because of: {error}");
-            return Err(Refusal::Formatted(message));
+        if let Some(error) = transaction.deferred_error.take() {
+            return Err(Refusal::Formatted(error));
         } else if transaction.is_aborted {
             return Err(Refusal::Fixed(
                 "EXECABORT Transaction discarded because of previous errors.",

@@ -129,7 +129,7 @@ async fn unknown_script_in_a_transaction_fails_only_its_exec() {
         ("INCR k", "+QUEUED"),
         ("EVALSHA DIGEST 1 k incr", "+QUEUED"),
         ("INCR k", "+QUEUED"),
-        ("EXEC", "-EXECABORT Transaction discarded because of: NOSCRIPT"),
+        ("EXEC", "-NOSCRIPT"),
         ("GET k", "$null"),
     ];
     check_pipeline(&node, &steps).await;
