@@ -66,6 +66,15 @@ pub struct ImportedFields {
     summary_index: usize,
     names: Vec<u8>,
     name_lengths: Vec<usize>,
+    /// Whether `read_keys` has the key and the entries of these fields.
+    is_declared: bool,
+}
+
+impl WriteRequest {
+    /// Returns the number of imported rows whose keys are loaded because of a deleted field.
+    pub(super) fn count_rows_with_deleted_fields(&self) -> usize {
+        self.imported_fields.iter().filter(|row| row.is_declared).count()
+    }
 }
 
 impl ImportedFields {
@@ -114,6 +123,7 @@ impl Namespace {
                 summary_index,
                 names,
                 name_lengths,
+                is_declared: false,
             });
         }
     }
@@ -130,7 +140,10 @@ impl Writer {
         let former_count = request.read_keys.len();
         // A repeated request ID has only its own input.
         let Some(first_index) = inputs.len().checked_sub(former_count) else { return 0 };
-        for row in std::mem::take(&mut request.imported_fields) {
+        request.imported_fields.retain_mut(|row| {
+            if row.is_declared {
+                return true;
+            }
             let source = Source { accepts_lost_deletes: true, ..row.source };
             let cutoff_ms = self.context.ledger.get_cutoff_ms(source, u64::MAX).unwrap_or(0);
             if self.context.ledger.is_deleted_since(
@@ -149,8 +162,10 @@ impl Writer {
                         .compute_entry_key(row.key.view(), Deletion::Field(name));
                     entry_key.view().to_owned_key()
                 }));
+                row.is_declared = true;
             }
-        }
+            row.is_declared
+        });
         request.read_keys.len() - former_count
     }
 }

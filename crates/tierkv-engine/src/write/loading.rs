@@ -32,6 +32,8 @@ const LARGE_ROW_BYTES: usize = 256 << 10;
 const MAX_CONCURRENT_LOAD_COUNT: usize = 512;
 /// How long those loads together may exceed `read_timeout`.
 const MAX_LOAD_DELAY: Duration = Duration::from_secs(10);
+const UNLOADED_ROWS_ERROR: &str =
+    "the keys of the imported rows could not be loaded together; split it";
 
 enum LoadState {
     Loading { load_id: u64, _task: Task<()> },
@@ -409,6 +411,12 @@ impl Writer {
             let evaluation = match inputs {
                 Ok(inputs) => {
                     self.evaluate_request(state, &mut waiting.request, inputs, waiting.admission)
+                }
+                // The importer sizes a transaction by its own rows, and cannot know those of the keys.
+                Err(WriteError::Read(ReadError::Tree(TreeError::Unavailable(_))))
+                    if waiting.request.count_rows_with_deleted_fields() > 1 =>
+                {
+                    Some(WriteError::TooLarge(UNLOADED_ROWS_ERROR).into())
                 }
                 Err(error) => Some(error.into()),
             };

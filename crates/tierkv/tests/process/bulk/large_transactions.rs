@@ -1,7 +1,7 @@
 //! Imports whose transactions exceed a limit of the server.
 
 use super::{Fixture, create_import, format_summary};
-use crate::harness::{Process, wait_until};
+use crate::harness::{Cluster, Process, wait_until};
 
 #[test]
 fn many_updates_of_a_large_hash_are_imported_in_order() {
@@ -32,4 +32,23 @@ fn resumed_import_does_not_repeat_a_split_transaction() {
     let summary = fixture.run_import("rows.csv");
     fixture.assert_hash("row", "blob=small count=1100 v=new");
     assert_eq!(summary, format_summary(1100, 0, 0));
+}
+
+#[test]
+fn rows_whose_keys_have_deleted_fields_and_exceed_the_write_queue_are_imported() {
+    const ROW_COUNT: usize = 48;
+    let cluster = Cluster::start(1, 1, "--write-queue-limit 16MiB");
+    let fixture = Fixture { cluster, directory: tempfile::tempdir().unwrap() };
+    let (mut client, value) = (fixture.cluster.create_client(), "v".repeat(1 << 20));
+    for index in 0..ROW_COUNT {
+        let key = format!("{{tag}}{index}");
+        client.run_command(&["HDEL", &key, "a"]);
+        client.run_command(&["HSET", &key, "b", &value]);
+    }
+    // This flushes the rows, so that they leave the memory.
+    fixture.run_tool("snapshot create");
+    let rows: String = (0..ROW_COUNT).map(|index| format!("{{tag}}{index},1,1\n")).collect();
+    fixture.write_file("rows.csv", format!("key,a,b\n{rows}"));
+    assert_eq!(fixture.run_import("rows.csv --replace"), format_summary(ROW_COUNT, 0, ROW_COUNT));
+    fixture.assert_hash("{tag}7", "b=1");
 }
