@@ -17,8 +17,10 @@ While an import undid the drop of one table, an operator dropped another that th
 
 A row with a job ignores only those that precede the job's first batch. A drop has no batch, so it now flushes a filler record while an import is tracked. Comparing times instead would need a margin for clock skew, within which a drop just before the import could not be undone.
 
-A drop that already holds a namespace's writes when the import registers there counts as earlier.
-With `--replace-concurrent-writes` there is no job. The import then compares the generations from its start: it writes nothing after a drop that precedes its first row, but only reports a later one, with status 1.
+A second tester found that this missed a drop or `FLUSHALL` between the start of the process and its first step (restore-check-2). The owner now reports one, and the import fails before its first row; see `undo_flushall_undoes_no_drop_or_flushall_before_its_first_step`.
+
+A drop that already holds a namespace's writes when the process starts counts as earlier.
+With `--replace-concurrent-writes` there is no job. The import then compares the generations from its first request: it writes nothing after a drop that precedes its first row, but only reports a later one, with status 1.
 
 ## Cost
 

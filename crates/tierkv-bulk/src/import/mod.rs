@@ -205,7 +205,11 @@ fn ensure_write_tracking(
     state.is_tracking_incomplete = true;
     state.save_progress()?;
     tracker
-        .begin_write_tracking(state.id.get_tracked_job_id(), options.process_start_time)
+        .begin_write_tracking(
+            state.id.get_tracked_job_id(),
+            options.process_start_time,
+            options.undo_flushall,
+        )
         .context(
             "nothing was imported; a new import would replace the writes before its own start, and \
          with --replace-concurrent-writes also later ones",

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 
 use super::owners::create_command;
 use super::{OwnerClient, run_in_parallel};
@@ -13,15 +13,28 @@ const END_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl OwnerClient<'_> {
     /// Afterwards, no row of `job_id` replaces a write that was acknowledged from `start_time` on.
-    pub fn begin_write_tracking(&self, job_id: u64, start_time: Instant) -> Result<()> {
+    /// If the rows `ignore_drops`, it fails after a drop or FLUSHALL since then, which they would undo.
+    pub fn begin_write_tracking(
+        &self,
+        job_id: u64,
+        start_time: Instant,
+        ignore_drops: bool,
+    ) -> Result<()> {
         let namespaces = 0..self.slot_map.get_namespace_count();
         run_in_parallel(namespaces, CONCURRENT_REQUEST_COUNT, |namespace, _| {
-            match self.send_step_with_start(&mut None, "TRACK", namespace, job_id, start_time) {
+            let (_, cleared_count, _): (String, u64, u64) = match self
+                .send_step_with_start(&mut None, "TRACK", namespace, job_id, start_time)
+            {
                 Err(error) if error.to_string().contains("expected TIERKV") => {
                     bail!("a node does not support TIERKV INGEST TRACK; upgrade all nodes first")
                 }
-                result => result.with_context(|| format!("namespace {namespace}")),
-            }
+                result => result.with_context(|| format!("namespace {namespace}"))?,
+            };
+            ensure!(
+                !ignore_drops || cleared_count == 0,
+                "a drop or a FLUSHALL may have run since the start, and --undo-flushall would undo it"
+            );
+            Ok(())
         })
     }
 

@@ -138,12 +138,27 @@ impl Namespace {
         since_uptime: Duration,
     ) -> Result<Vec<Position>, IngestError> {
         let ingest = self.find_open_ingest(ingest_id).ok_or(IngestError::Closed)?;
+        if ingest.ignores_drops && self.may_be_cleared_since(since_uptime) {
+            return Err(IngestError::UnknownWrites("a drop or a FLUSHALL may have run"));
+        }
         self.collect_recent_items(
             since_uptime,
             ingest.barrier_batch,
             VisibleBatch::list_data_positions,
             |(position, _)| position,
         )
+    }
+
+    /// Returns whether a drop may have held writes, or a FLUSHALL become visible, from `since_uptime` on.
+    pub fn may_be_cleared_since(&self, since_uptime: Duration) -> bool {
+        let recent_batches = &self.engine.recent_batches;
+        let since_time = recent_batches.start_time + since_uptime.min(self.get_uptime());
+        let has_clear = self.get_published().tree.cleared_through_batch.is_some_and(|batch| {
+            let numbers = recent_batches
+                .collect_items(self.id, since_time, batch + 1, |each| vec![each.number]);
+            numbers.is_none_or(|numbers| numbers.contains(&(batch + 1)))
+        });
+        has_clear || self.get_drop_time() >= Some(since_time)
     }
 
     /// Returns the position and the expiry time of each write from `since_uptime` on, through

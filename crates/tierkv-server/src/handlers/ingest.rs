@@ -174,7 +174,7 @@ async fn run_step(
         }
         Step::Track { job_id, since_uptime } => {
             namespace.begin_tracked_import(job_id, since_uptime).await?;
-            ("open", [0, 0])
+            ("open", [namespace.may_be_cleared_since(since_uptime).into(), 0])
         }
         Step::Untrack { job_id } => {
             namespace.end_tracked_import(job_id).await?;

@@ -1,6 +1,7 @@
 //! Imports beside other imports, writes and FLUSHALL, and the state files that they refuse.
 
 use std::io::Write;
+use std::net::{TcpListener, TcpStream};
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use rustix::process::Signal;
 use serde_json::json;
 
 use super::{Fixture, connect, create_import, format_summary};
-use crate::harness::{Cluster, Process, WAIT_TIMEOUT, run_to_success, wait_until};
+use crate::harness::{Cluster, Process, WAIT_TIMEOUT, create_command, run_to_success, wait_until};
 
 const STATE_FILE: &str = "tierkv-import-state.json";
 /// The resolution of a process's start time.
@@ -138,6 +139,44 @@ fn undo_flushall_undoes_no_drop_or_flushall_after_the_start() {
         });
     assert_eq!(code, Some(1), "{errors}");
     assert_eq!(fixture.run_command("DBSIZE"), redis::Value::Int(0));
+}
+
+#[test]
+fn undo_flushall_undoes_no_drop_or_flushall_before_its_first_step() {
+    let fixture = Fixture::start();
+    fixture.write_file("rows.csv", "key,v\nkey,imported\n");
+    let plain = "rows.csv --replace --undo-flushall";
+    for (arguments, is_drop) in
+        [(plain, true), (plain, false), (&fixture.format_bulk_arguments(plain), true)]
+    {
+        // This relay delays the first connection of the import.
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut command = create_command();
+        command.current_dir(&fixture.directory).arg("import").args(arguments.split(' '));
+        command.args(["--address", &listener.local_addr().unwrap().to_string()]);
+        let mut import = Process::spawn(command).unwrap();
+        let first = listener.accept().unwrap().0;
+        std::thread::sleep(CLOCK_TICK);
+        match is_drop {
+            true => drop(fixture.run_tool("drop --prefix k --apply")),
+            false => drop(fixture.run_command("FLUSHALL")),
+        }
+        let address = fixture.cluster.get_address(0);
+        std::thread::spawn(move || {
+            for client in std::iter::once(first).chain(listener.incoming().flatten()) {
+                let node = TcpStream::connect(&address).unwrap();
+                for (input, output) in [(&client, &node), (&node, &client)] {
+                    let (mut input, mut output) =
+                        (input.try_clone().unwrap(), output.try_clone().unwrap());
+                    std::thread::spawn(move || std::io::copy(&mut input, &mut output));
+                }
+            }
+        });
+        assert_eq!(import.wait_for_exit(WAIT_TIMEOUT).unwrap().code(), Some(1), "{arguments}");
+        fixture.assert_hash("key", "");
+    }
+    fixture.run_import(plain);
+    fixture.assert_hash("key", "v=imported");
 }
 
 #[test]
