@@ -242,7 +242,7 @@ impl IngestBuilder {
             }
             let Some(data) = data else {
                 self.summary.row_count += 1;
-                self.run.add_record(record).await?;
+                self.add_live_data(record).await?;
                 continue;
             };
             record_probe("engine.ingested_data_dropped");
@@ -258,9 +258,14 @@ impl IngestBuilder {
                 self.summary.deleted_row_count += 1;
             }
             // A row without remaining fields still removes those that it lacks.
-            self.run.add_record(remainder.view()).await?;
+            self.add_live_data(remainder.view()).await?;
         }
         Ok(())
+    }
+
+    async fn add_live_data(&mut self, record: RecordRef<'_>) -> Result<(), IngestError> {
+        let pruned = record.apply_expiry(self.manifest.clock_ms).map_err(VerifyError::from)?;
+        Ok(self.run.add_record(pruned.as_ref().map_or(record, |(live, _)| live.view())).await?)
     }
 
     /// Uploads the list of all segments, and returns the request that commits them.

@@ -84,8 +84,9 @@ impl RowEncoder {
         let is_alive =
             |expiry_ms: Option<u64>| expiry_ms.is_none_or(|time_ms| time_ms > self.now_ms);
         let mut editor = HashEditor::new(HashView::default(), row.fields.len());
-        for entry in row.fields.iter().filter(|entry| is_alive(entry.expiry_ms)) {
-            editor.set_field(*entry)?;
+        // The builder removes the expired fields, after it has checked them against the ledger.
+        if row.fields.iter().any(|entry| is_alive(entry.expiry_ms)) {
+            row.fields.iter().try_for_each(|entry| editor.set_field(*entry).map(drop))?;
         }
         let expiry = Expiry { key_ms: row.expiry_ms, ..Expiry::NEVER };
         match (row.value, editor.finish()?) {

@@ -423,3 +423,19 @@ fn import_of_a_snapshot_leaves_the_destinations_of_later_moves() {
         fixture.assert_members("{a}done", "x");
     }
 }
+
+#[test]
+fn import_keeps_a_rewritten_field_whose_exported_ttl_has_elapsed() {
+    let fixture = Fixture::start();
+    for key in ["rewritten", "unchanged"] {
+        fixture.run_command(&format!("HSET {key} a 1 b 1"));
+        fixture.run_command(&format!("HEXPIRE {key} 15 FIELDS 1 b"));
+    }
+    fixture.run_export();
+    fixture.run_commands(&["HDEL rewritten b", "HSET rewritten b 2"]);
+    wait_until("the field expires", || fixture.run_command("HLEN unchanged") == Value::Int(1));
+    fixture.assert_bulk_import_fails("export", "1 rows were not imported");
+    fixture.run_import("export");
+    fixture.assert_hash("rewritten", "a=1 b=2");
+    fixture.assert_hash("unchanged", "a=1");
+}
