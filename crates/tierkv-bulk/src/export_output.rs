@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use tempfile::NamedTempFile;
 use tierkv_engine::retry_read;
-use tierkv_store::{Priority, Store, StoreError};
+use tierkv_store::{Condition, Priority, Store, StoreError};
 
 use crate::durable_file::write_durably;
 
@@ -92,23 +92,6 @@ impl ExportOutput {
         }
     }
 
-    /// Returns false if an object `name` has other bytes, possibly from a damaged upload.
-    async fn try_write_file(&self, name: &str, bytes: &Bytes) -> Result<bool> {
-        let store = match self {
-            Self::Directory(directory) => {
-                return write_durably(&directory.join(name), bytes).map(|()| true);
-            }
-            Self::Bucket(store) => store,
-        };
-        let upload = || async {
-            match store.create(name, bytes.clone(), Priority::Compaction).await {
-                Err(StoreError::Damaged { .. }) => Ok(false),
-                result => Ok(result.map(|()| true)?),
-            }
-        };
-        Ok(retry_read(upload).await?)
-    }
-
     pub(crate) fn create_file(&self) -> Result<OutputFile> {
         let file = match self {
             // A temporary file is readable by its owner only.
@@ -125,12 +108,26 @@ impl ExportOutput {
         bytes: Bytes,
         check_replacement: impl Fn() -> F,
     ) -> Result<()> {
+        let store = match self {
+            Self::Directory(directory) => return write_durably(&directory.join(name), &bytes),
+            Self::Bucket(store) => store,
+        };
+        let create = || async {
+            match store.create(name, bytes.clone(), Priority::Compaction).await {
+                Err(StoreError::Damaged { .. }) => Ok(false),
+                result => Ok(result.map(|()| true)?),
+            }
+        };
         for _ in 0..MAX_UPLOAD_COUNT {
-            if self.try_write_file(name, &bytes).await? {
+            if retry_read(create).await? {
                 return Ok(());
             }
+            let etag =
+                retry_read(|| async { Ok(store.get_etag(name, Priority::Compaction).await?) })
+                    .await?;
             check_replacement().await?;
-            self.remove_files(&[name.into()]).await?;
+            // Unlike a DELETE, this cannot apply late to a later object. `create` proves its result.
+            let _ = store.put_once(name, bytes.clone(), Condition::IfMatch(etag)).await;
         }
         Err(StoreError::Damaged { key: name.into() }.into())
     }

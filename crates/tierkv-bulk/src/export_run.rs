@@ -161,6 +161,25 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn torn_upload_is_replaced_without_a_delete_that_can_apply_late() {
+        for name in ["namespace-00000.parquet", MANIFEST_NAME] {
+            let (backend, delay) = (MemoryBackend::new(1), Duration::from_secs(60));
+            let faults = [
+                (Fault::TornWrite { is_acknowledged: true }, Method::Put),
+                (Fault::DelayedApply(delay), Method::Delete),
+            ];
+            backend.set_faults(faults.map(|(fault, method)| {
+                FaultRule::new(fault).with_method(method).with_key(name).with_count(1)
+            }));
+            let run = start_run(&backend, 1).await.unwrap();
+            save_text(&run, 0, "content").await.unwrap();
+            run.finish("content".into()).await.unwrap();
+            tokio::time::sleep(2 * delay).await;
+            assert_eq!(backend.read_object(name).unwrap().bytes, "content");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn late_delete_removes_no_file_of_its_run() {
         let backend = MemoryBackend::new(1);
         save_text(&start_run(&backend, 1).await.unwrap(), 0, "first").await.unwrap();
