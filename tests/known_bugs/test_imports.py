@@ -31,8 +31,7 @@ def start_migration(deployment: Deployment, url: str) -> Process:
     return migration
 
 
-@pytest.mark.known_bug("0.3/leads-12")
-def test_known_bug_promotion_keeps_the_ledger_floor_of_a_migration(
+def test_promotion_keeps_the_ledger_floor_of_a_migration(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     deployment.create_cluster()

@@ -6,6 +6,7 @@ use serde::Serialize;
 use crate::dropped_prefix::DroppedPrefix;
 use crate::envelope::Envelope;
 use crate::error::FormatError;
+use crate::ledger::{LedgerInfo, OpenMigration};
 
 /// Holds a [`BackupFence`].
 pub const FENCE_KEY: &str = "backup/fence";
@@ -124,6 +125,41 @@ pub struct JournalSection {
     /// The `last_batch` of the previous stored section of this namespace and epoch (Z11).
     #[prost(uint64, optional, tag = "21")]
     pub previous_batch: Option<u64>,
+    /// After the start or end of a migration. Release 0.3.0 ignores it.
+    #[prost(message, optional, tag = "22")]
+    pub migrations: Option<JournalMigrations>,
+}
+
+/// The fields of a published [`LedgerInfo`] that migrations change (L5).
+#[derive(Clone, PartialEq, Eq, prost::Message)]
+pub struct JournalMigrations {
+    /// Every manifest with this batch has the change.
+    #[prost(uint64, tag = "1")]
+    pub batch: u64,
+    #[prost(uint64, optional, tag = "2")]
+    pub floor_batch: Option<u64>,
+    #[prost(uint64, optional, tag = "3")]
+    pub migration_floor_ms: Option<u64>,
+    #[prost(message, repeated, tag = "4")]
+    pub open_migrations: Vec<OpenMigration>,
+}
+
+impl JournalMigrations {
+    pub fn from_ledger(batch: u64, ledger: &LedgerInfo) -> Self {
+        let LedgerInfo { floor_batch, migration_floor_ms, .. } = *ledger;
+        Self {
+            batch,
+            floor_batch,
+            migration_floor_ms,
+            open_migrations: ledger.open_migrations.clone(),
+        }
+    }
+
+    pub fn apply_to_ledger(self, ledger: &mut LedgerInfo) {
+        ledger.floor_batch = ledger.floor_batch.max(self.floor_batch);
+        ledger.migration_floor_ms = ledger.migration_floor_ms.max(self.migration_floor_ms);
+        ledger.open_migrations = self.open_migrations;
+    }
 }
 
 #[derive(Clone, PartialEq, Eq, prost::Message)]

@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tierkv_engine::{read_logs, update_cluster_record};
 use tierkv_format::backup::{
     BackupFence, BackupLocation, BackupProgress, CopyInfo, FENCE_KEY, JOURNAL_PREFIX,
-    JournalSection, PROGRESS_KEY, PROMOTION_SEQUENCE_STEP,
+    JournalMigrations, JournalSection, PROGRESS_KEY, PROMOTION_SEQUENCE_STEP,
 };
 use tierkv_format::key::is_request;
 use tierkv_format::{ClusterRecord, DroppedPrefix, Manifest, NamespaceId, OwnedKey, Record};
@@ -56,6 +56,7 @@ pub(super) struct LaterChanges {
     records: BTreeMap<OwnedKey, (Version, Record)>,
     /// By number.
     drops: BTreeMap<u64, DroppedPrefix>,
+    migrations: BTreeMap<Version, JournalMigrations>,
 }
 
 impl LaterChanges {
@@ -78,6 +79,9 @@ impl LaterChanges {
             .iter()
             .filter(|each| each.number > copy.tree.get_drop_number());
         self.drops.extend(drops.map(|each| (each.number, each.clone())));
+        let migrations = section.migrations.iter().cloned();
+        self.migrations
+            .extend(migrations.filter_map(|each| Some((get_version(each.batch)?, each))));
         for entry in &section.records {
             let Some(version) = get_version(entry.batch) else { continue };
             // A copy does not retain the other namespaces' sections.
@@ -280,6 +284,11 @@ impl Admin {
         // An export of the source's later batches has writes that this cluster lacks (L3).
         manifest.start_branch(self.env.next_u64());
         manifest.last_batch = manifest.last_batch.max(batch);
+        if let Some((ledger, (_, migrations))) =
+            manifest.ledger.as_mut().zip(changes.migrations.pop_last())
+        {
+            migrations.apply_to_ledger(ledger);
+        }
         // As after a repair that loses data, no earlier source or receipt counts.
         if !changes.chain.list_gaps(copy).is_empty() {
             manifest.ledger.iter_mut().for_each(|ledger| ledger.floor_ms = None);

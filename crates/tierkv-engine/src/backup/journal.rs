@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use tierkv_format::backup::{JournalRecord, JournalSection};
+use tierkv_format::backup::{JournalMigrations, JournalRecord, JournalSection};
 use tierkv_format::key::is_request;
 use tierkv_format::ledger::LedgerEntry;
 use tierkv_format::{DroppedPrefix, NamespaceId, OwnedKey, Position, Record};
@@ -19,13 +19,14 @@ const MAX_PUBLISHED_BYTES: usize = 64 << 20;
 /// A record's entry in the map, and its key's allocation.
 const RECORD_OVERHEAD_BYTES: usize = 160;
 
-/// One deleting transaction, FLUSHALL or drop.
+/// One deleting transaction, FLUSHALL, drop, or start or end of a migration.
 #[derive(Default)]
 pub(crate) struct JournalEntry {
     pub batch: u64,
     pub is_clearing: bool,
     pub records: Vec<Record>,
     pub dropped_prefixes: Option<Vec<DroppedPrefix>>,
+    pub migrations: Option<JournalMigrations>,
 }
 
 /// The entries of consecutive batches. It keeps only the last record of each key.
@@ -36,6 +37,7 @@ pub(super) struct Changes {
     clearing_batch: Option<u64>,
     records: BTreeMap<OwnedKey, (u64, Record)>,
     dropped_prefixes: Option<Vec<DroppedPrefix>>,
+    migrations: Option<JournalMigrations>,
     byte_count: usize,
 }
 
@@ -54,6 +56,7 @@ impl Changes {
         (self.last_batch, self.clock_ms) = (later.last_batch, later.clock_ms);
         self.clearing_batch = later.clearing_batch.or(self.clearing_batch);
         self.dropped_prefixes = later.dropped_prefixes.or(self.dropped_prefixes.take());
+        self.migrations = later.migrations.or(self.migrations.take());
         for (key, (batch, record)) in later.records {
             self.add_record(key, batch, record);
         }
@@ -81,6 +84,7 @@ impl Changes {
             clearing_batch,
             records,
             dropped_prefixes,
+            migrations: self.migrations,
             ..JournalSection::default()
         }
     }
@@ -240,6 +244,7 @@ impl JournalQueues {
         let changes = queue.unpublished.back_mut().expect("the batch was added");
         changes.clock_ms = clock_ms;
         changes.dropped_prefixes = entry.dropped_prefixes.or(changes.dropped_prefixes.take());
+        changes.migrations = entry.migrations.or(changes.migrations.take());
         changes.clearing_batch =
             changes.clearing_batch.or(entry.is_clearing.then_some(entry.batch));
         for record in entry.records {

@@ -115,6 +115,7 @@ impl Namespace {
         // The second swap keeps the change if the head is lost.
         self.publish_barrier().await?;
         self.publish_barrier().await?;
+        self.journal_migrations().await?;
         let floor_ms = self.ledger.timeline.lock().get_migration_floor_ms();
         let earliest_ms = floor_ms.map_or(0, |floor_ms| floor_ms + self.ledger.get_max_skew_ms());
         Ok([earliest_ms, earliest_ms.saturating_sub(self.get_time_ms())])

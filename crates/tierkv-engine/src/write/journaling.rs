@@ -1,5 +1,7 @@
 //! Gives the backup's journal the deletes of a namespace, in the order of their batches (Z4).
 
+use tierkv_format::Manifest;
+use tierkv_format::backup::JournalMigrations;
 use tierkv_format::request::RequestRecord;
 use tierkv_runtime::instrument::is_bug_planted;
 
@@ -42,26 +44,53 @@ impl Writer {
 impl Namespace {
     /// Returns once the backup has the published drops, if there is one.
     pub(crate) async fn journal_drops(&self) -> Result<(), EngineError> {
-        if !self.engine.backup.has_backup() || is_bug_planted("drop_ignores_journal") {
+        if is_bug_planted("drop_ignores_journal") {
             return Ok(());
         }
-        // A drop has no batch, and the journal orders its entries by batch.
+        self.journal_published_change("journaling the drop to the backup", |batch, manifest| {
+            let dropped_prefixes = Some(manifest.tree.dropped_prefixes.clone());
+            JournalEntry { batch, dropped_prefixes, ..JournalEntry::default() }
+        })
+        .await
+    }
+
+    /// Returns once the backup has the published migrations and their floor, if there is one.
+    pub(crate) async fn journal_migrations(&self) -> Result<(), EngineError> {
+        if is_bug_planted("migration_ignores_journal") {
+            return Ok(());
+        }
+        self.journal_published_change(
+            "journaling the migration to the backup",
+            |batch, manifest| {
+                let migrations = manifest
+                    .ledger
+                    .as_ref()
+                    .map(|ledger| JournalMigrations::from_ledger(batch, ledger));
+                JournalEntry { batch, migrations, ..JournalEntry::default() }
+            },
+        )
+        .await
+    }
+
+    /// `create_entry` gets a new batch and the published manifest. `step` names the wait in its error.
+    async fn journal_published_change(
+        &self,
+        step: &'static str,
+        create_entry: impl FnOnce(u64, &Manifest) -> JournalEntry,
+    ) -> Result<(), EngineError> {
+        if !self.engine.backup.has_backup() {
+            return Ok(());
+        }
+        // The change has no batch, and the journal orders its entries by batch.
         let slots = self.engine.get_cluster_record().get_slot_map().get_slots(self.id);
         self.writer.queue_filler_record(*slots.start());
-        let dropped_prefixes = Some(self.get_published().tree.dropped_prefixes.clone());
         let wait = {
             let state = self.writer.state.lock();
-            let batch = state.queue.get_last_batch();
-            self.writer.journal_deletes(JournalEntry {
-                batch,
-                dropped_prefixes,
-                ..JournalEntry::default()
-            })
+            let entry = create_entry(state.queue.get_last_batch(), &self.get_published());
+            self.writer.journal_deletes(entry)
         };
         let Some(mut wait) = wait else { return Ok(()) };
         wait.wait_for_result().await;
-        wait.get_result()
-            .and_then(Result::ok)
-            .ok_or(EngineError::Timeout("journaling the drop to the backup"))
+        wait.get_result().and_then(Result::ok).ok_or(EngineError::Timeout(step))
     }
 }

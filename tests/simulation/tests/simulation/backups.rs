@@ -565,3 +565,32 @@ fn delete_fails_before_the_timeout_of_the_writes_behind_it_if_the_backup_hangs()
         assert!(start_time.elapsed() < SECOND * 5 / 2, "{:?}", start_time.elapsed());
     });
 }
+
+#[test]
+fn promotion_keeps_an_open_migration_and_the_floor_of_a_closed_one() {
+    async fn check_step(world: Arc<World>, commands: &str) {
+        let (mut client, _) = start_cluster(&world).await;
+        run_one_pass(&world).await.unwrap();
+        run_commands(&mut client, commands).await;
+        promote_backup(&world).await.unwrap();
+        let promoted = open_backup(&world).await.unwrap();
+        let read_state = async |store| {
+            let head = tierkv_engine::read_head(&store, 0).await.unwrap();
+            head.manifest
+                .ledger
+                .clone()
+                .map(|ledger| (ledger.migration_floor_ms, ledger.open_migrations))
+        };
+        let expected = read_state(world.backend.create_store(&world.env)).await;
+        assert_eq!(read_state(promoted.store).await, expected);
+    }
+    check_rule("migration_ignores_journal", create_parameters(1), |world| {
+        check_step(world, "TIERKV INGEST OPENMIGRATION 0 1 2")
+    });
+    check_rule("migration_ignores_journal", create_parameters(1), |world| {
+        check_step(
+            world,
+            "TIERKV INGEST OPENMIGRATION 0 1 2; TIERKV INGEST CLOSEMIGRATION 0 1 RAISEFLOOR",
+        )
+    });
+}
