@@ -411,6 +411,19 @@ impl<'a> Verification<'a> {
         Ok(positions.into_iter().map(create_finding).collect())
     }
 
+    /// Returns the damaged logs whose rows a provisional run has. Without them, that run cannot be
+    /// rebuilt once the logs that it lacks are intact again.
+    async fn check_source_logs(&mut self, manifest: &Manifest) -> Result<Vec<Finding>> {
+        let mut logs = Vec::new();
+        for run in &manifest.tree.runs {
+            let is_in_run =
+                |log: &&LogEntry| run.damage.iter().all(|damage| damage.object != log.segment.id);
+            logs.extend(run.source_logs.iter().filter(is_in_run).cloned());
+        }
+        let findings = self.check_manifest(&Manifest { logs, ..Manifest::default() }).await?;
+        Ok(findings.into_iter().map(|finding| Finding { slots: Vec::new(), ..finding }).collect())
+    }
+
     fn list_stream_findings(&self, manifest: &Manifest, streams: &StreamContent) -> Vec<Finding> {
         let all_positions = self.admin.cluster_record.get_slot_map().get_positions(self.namespace);
         let mut findings = Vec::new();
@@ -456,6 +469,7 @@ impl<'a> Verification<'a> {
                     streams.extend_manifest(&manifest, self.admin.cluster_record.get_slot_map());
                 self.following_logs = streams.tail.unwrap_or_default().following_logs;
                 findings.extend(self.check_head(&manifest).await?);
+                findings.extend(self.check_source_logs(&manifest).await?);
                 continue;
             }
             for finding in self.check_manifest(&manifest).await? {

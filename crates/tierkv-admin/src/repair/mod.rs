@@ -17,13 +17,15 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use tierkv_engine::{ClusterSettings, LogReread, MAX_CLOCK_LEAD_MS, reread_source_logs};
+use tierkv_engine::{ClusterSettings, LogReread, MAX_CLOCK_LEAD_MS, read_logs, reread_source_logs};
 use tierkv_format::id::get_manifest_key;
 use tierkv_format::{
     DamageInfo, Manifest, NamespaceId, SegmentId, SegmentKind, StreamId, StreamManifest,
 };
+use tierkv_store::Priority;
+use tierkv_tree::{LogContent, ProvisionalRun};
 
 use self::loss_check::RETRY_ADVICE;
 use self::stream_salvage::StreamSalvager;
@@ -430,7 +432,12 @@ impl Admin {
             let lacking = run.get_source_logs().iter().filter(|log| run.lacks_blocks_of(log));
             let lacking_ids = lacking.map(|log| log.segment.id);
             match reread_source_logs(&self.store, namespace, &run).await? {
-                LogReread::Unimproved(_) => unreadable_logs.extend(lacking_ids),
+                LogReread::Unimproved(logs) => {
+                    if options.drops_damaged && run.is_extended_by(&logs) {
+                        return Err(self.create_blocked_rebuild_error(namespace, &run).await?);
+                    }
+                    unreadable_logs.extend(lacking_ids)
+                }
                 LogReread::Improved(logs) => {
                     rebuilt_logs.extend(lacking_ids);
                     let damaged_logs = logs.iter().filter(|log| !log.damaged.is_empty());
@@ -458,6 +465,28 @@ impl Admin {
             plan.continuation.unreadable_log = Some(id.get_object_key(namespace, SegmentKind::Log));
         }
         Ok(plan)
+    }
+
+    /// `run` lacks rows that are readable again, and has the only copy of another log's.
+    async fn create_blocked_rebuild_error(
+        &self,
+        namespace: NamespaceId,
+        run: &ProvisionalRun,
+    ) -> Result<anyhow::Error> {
+        let logs =
+            read_logs(&self.store, namespace, run.get_source_logs(), Priority::Warmup).await?;
+        let join_keys = |is_selected: &dyn Fn(&LogContent) -> bool| {
+            let ids = logs.iter().filter(|log| is_selected(log)).map(|log| log.entry.segment.id);
+            Vec::from_iter(ids.map(|id| id.get_object_key(namespace, SegmentKind::Log))).join(", ")
+        };
+        let restored = join_keys(&|log| {
+            run.lacks_blocks_of(&log.entry) && run.is_extended_by(std::slice::from_ref(log))
+        });
+        let damaged = join_keys(&|log| !run.is_covered_by(log));
+        Ok(anyhow!(
+            "{restored} has readable writes again, which --drop-damaged would lose, but serving them \
+             needs {damaged} too; restore the latter, or delete the former to give its keys up"
+        ))
     }
 
     /// Plans the selected namespaces. Fails unless later reads confirm each irreversible loss.

@@ -16,6 +16,7 @@ mod lost_segment;
 mod lost_stream_logs;
 mod restored_copies;
 mod running_owner;
+mod source_logs;
 mod streams;
 mod unlocated_batches;
 mod void_manifest;
