@@ -20,6 +20,7 @@ mod repair;
 mod restore;
 mod snapshots;
 mod streams;
+mod upgrade_check;
 mod verify;
 
 use std::sync::Arc;

@@ -119,8 +119,8 @@ impl Admin {
         Ok(keys.filter(|key| !listed.contains(key)).collect())
     }
 
-    /// Fails unless a listing of this backup shows every object with data that `copy` names.
-    pub(super) async fn check_copied_objects(&self, copy: &Manifest) -> Result<()> {
+    /// Fails unless a listing shows every object with data that `copy` names. It has no log of a stream.
+    pub(crate) async fn check_copied_objects(&self, copy: &Manifest) -> Result<()> {
         let namespace = copy.namespace as NamespaceId;
         let manifest = TreeManifest { heat_summaries: Vec::new(), ..copy.tree.clone() };
         let tree = Tree::open(self.create_tree_context(), namespace, manifest);

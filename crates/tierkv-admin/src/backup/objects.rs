@@ -21,7 +21,7 @@ const MAX_ATTEMPT_COUNT: u32 = 6;
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Repeats `attempt` after any error except [`BackupEnded`]. Each store request has retries of its own.
-pub(super) async fn retry_step<T, F: Future<Output = Result<T>>>(
+pub(crate) async fn retry_step<T, F: Future<Output = Result<T>>>(
     mut attempt: impl FnMut() -> F,
 ) -> Result<T> {
     for index in 1..MAX_ATTEMPT_COUNT {

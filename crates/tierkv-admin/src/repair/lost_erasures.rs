@@ -48,7 +48,8 @@ impl Admin {
 
     /// Returns whether the damage of `plan` may include every record of an ERASE.
     pub(super) fn may_lose_erasures(&self, plan: &NamespacePlan) -> bool {
-        if !self.cluster_record.features.contains(Feature::EraseBlocks) || !plan.has_loss() {
+        // An ERASE with a ledger entry starts to block at the upgrade.
+        if !self.cluster_record.features.contains(Feature::DeletionLedger) || !plan.has_loss() {
             return false;
         } else if plan.base.as_deref().is_none_or(|base| !is_index_complete(base)) {
             return true;

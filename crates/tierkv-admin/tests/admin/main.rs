@@ -1,6 +1,7 @@
 //! The operator tools on buckets that a real engine wrote, read back through a real engine.
 
 mod accepted_loss;
+mod before_upgrade;
 mod bucket;
 mod clock;
 mod erase_blocks;

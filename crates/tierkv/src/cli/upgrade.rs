@@ -1,6 +1,7 @@
 //! `tierkv upgrade`.
 
 use anyhow::Result;
+use tierkv_admin::Admin;
 use tierkv_cluster::upgrade_cluster;
 use tierkv_runtime::Env;
 
@@ -19,6 +20,7 @@ pub struct UpgradeArgs {
 pub async fn run_upgrade(UpgradeArgs { location, features }: UpgradeArgs) -> Result<()> {
     let env = Env::for_current_runtime();
     let store = location.open_store(&env).await?;
+    Admin::open(env.clone(), store.clone()).await?.check_upgrade(features.get_features()).await?;
     let record = upgrade_cluster(&env, &store, features.get_features()).await?;
     print_line(format!(
         "Cluster {:016x} has format version {}. Running nodes adopt it within seconds; \

@@ -1,0 +1,35 @@
+//! Refuses an upgrade that would turn existing damage into refused writes.
+
+use anyhow::{Context, Result, ensure};
+use tierkv_engine::read_head;
+use tierkv_format::{Feature, FeatureSet, Manifest, NamespaceId};
+
+use crate::Admin;
+use crate::backup::retry_step;
+use crate::owners::run_phase;
+
+const CONCURRENT_NAMESPACE_COUNT: usize = 32;
+
+impl Admin {
+    async fn check_tables(&self, namespace: NamespaceId) -> Result<()> {
+        let head = read_head(&self.store, namespace).await?.manifest;
+        let mut ranges = head.tree.runs.iter().flat_map(|run| &run.damage);
+        ensure!(ranges.all(|range| range.is_dropped), "it has damaged ranges");
+        self.check_copied_objects(&Manifest { logs: Vec::new(), ..Manifest::clone(&head) }).await
+    }
+
+    /// Fails if `features` starts the erase blocks beside recorded damage or a missing table. A lost
+    /// range may hold an ERASE, so each write that creates a key in it would then fail (B2).
+    pub async fn check_upgrade(&self, features: FeatureSet) -> Result<()> {
+        let record = &self.cluster_record;
+        if features.contains(Feature::EraseBlocks)
+            && !record.features.contains(Feature::EraseBlocks)
+        {
+            let check = |namespace| retry_step(move || self.check_tables(namespace));
+            run_phase(record.namespace_count, CONCURRENT_NAMESPACE_COUNT, drop, check).await.context(
+                "after the upgrade, writes into a damaged range would fail; run `tierkv verify` and `tierkv repair` first",
+            )?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,46 @@
+//! Damage in a format that has a ledger, but no erase blocks.
+
+use tierkv_admin::Admin;
+use tierkv_engine::ClusterSettings;
+use tierkv_format::{Feature, FeatureSet};
+
+use crate::bucket::{Bucket, create_options};
+
+async fn open_earlier_format(bucket: &Bucket) -> Admin {
+    let mut admin = bucket.open_admin().await;
+    let features = &mut admin.cluster_record.features;
+    *features = FeatureSet::from_bits(features.to_bits() & !(1 << Feature::EraseBlocks as u32));
+    admin
+}
+
+#[tokio::test(start_paused = true)]
+async fn upgrade_is_refused_beside_a_lost_table() {
+    let (bucket, _) = Bucket::create_with_data().await;
+    let admin = open_earlier_format(&bucket).await;
+    admin.check_upgrade(FeatureSet::STABLE).await.unwrap();
+    bucket.backend.remove_object(&bucket.list_table_segments().await[0]);
+    admin.check_upgrade(FeatureSet::STABLE).await.unwrap_err();
+    bucket.start_owner(1 << 20).await.merge_all_runs().await;
+    admin.check_upgrade(FeatureSet::STABLE).await.unwrap_err();
+    bucket.repair(true).await;
+    admin.check_upgrade(FeatureSet::STABLE).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn erasure_that_a_repair_drops_before_the_upgrade_blocks_after_it() {
+    let mut bucket = Bucket::create().await;
+    bucket.erase_block = ClusterSettings::FOREVER;
+    let owner = bucket.start_owner(1 << 20).await;
+    owner.erase_key("key").await;
+    owner.namespace.flush_memtable().await.unwrap();
+    drop(owner);
+    for key in bucket.list_table_segments().await {
+        bucket.backend.remove_object(&key);
+    }
+    let admin = open_earlier_format(&bucket).await;
+    let plan = admin.plan_repair(create_options(true)).await.unwrap();
+    assert!(plan.to_string().contains("every record of an ERASE may be lost"), "{plan}");
+    admin.apply_repair(&plan).await.unwrap();
+    let owner = bucket.start_owner(1 << 20).await;
+    assert!(owner.submit_write("key", Some("value".into())).wait().await.is_err());
+}

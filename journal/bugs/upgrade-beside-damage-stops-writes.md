@@ -1,0 +1,22 @@
+# `upgrade` beside damage stopped blind writes
+
+- ID: 0.3/operator-4
+- State: fixed
+- Found by: an independent model tester of 0.3.0
+- Test: `upgrade_is_refused_beside_a_lost_table` in `crates/tierkv-admin/tests/admin/before_upgrade.rs`
+
+## Symptom
+
+With one lost table segment, every `SET` in its range succeeded before `upgrade`, and got `CORRUPT` after it.
+
+## Cause
+
+The lost range may hold an `ERASE`, so erase blocks must refuse those writes. `upgrade` enabled them without a check, and cannot be undone.
+
+## Fix
+
+Before it starts the erase blocks, `upgrade` refuses recorded damage and tables that a listing omits.
+
+## Cost
+
+One listing of the cluster. Corrupt content that no node has recorded is found only by `verify`.
