@@ -171,7 +171,7 @@ fn restrict_to_defaults(requested: &StoredSettings) -> StoredSettings {
     })
 }
 
-/// Makes the cluster's settings at least as strict as `requested`, and then clears `requested`.
+/// Makes the cluster's settings at least as strict as `requested`, and then removes what it has stored from that.
 /// Format version 1 stores no settings, so there it does nothing.
 pub(crate) async fn store_requested_settings(
     engine: &Engine,
@@ -187,11 +187,16 @@ pub(crate) async fn store_requested_settings(
         true => restrict_to_defaults(requested),
         false => requested.clone(),
     };
-    if !features.contains(Feature::EraseBlocks) {
-        initial_settings.erase_block_ms = requested.erase_block_ms;
+    // No block is in use before its feature, and no prefix may be stored, as in `tierkv configure`.
+    initial_settings.erase_block_ms = restrict_to_defaults(requested).erase_block_ms;
+    let mut later_settings = StoredSettings::default();
+    let mut current_settings = requested.clone();
+    if !record.features.contains(Feature::EraseBlocks) {
+        later_settings.erase_prefixes = current_settings.erase_prefixes.take();
+        initial_settings.erase_prefixes = None;
     }
     let select_settings =
-        |stored: &StoredSettings| stored.or(&initial_settings).select_stricter(requested);
+        |stored: &StoredSettings| stored.or(&initial_settings).select_stricter(&current_settings);
     let settings = select_settings(&record.settings);
     if settings != record.settings {
         let tighten = |stored: &mut ClusterRecord| {
@@ -202,14 +207,14 @@ pub(crate) async fn store_requested_settings(
         let record = update_cluster_record(engine.get_env(), engine.get_store(), tighten).await?;
         engine.adopt_cluster_record(&record)?;
     }
-    if requested.or(&settings) != settings {
+    if current_settings.or(&settings) != settings {
         tracing::warn!(
             ?requested,
             stored = ?settings,
             "this node uses the cluster's stricter settings; `tierkv configure` relaxes them"
         );
     }
-    *requested = StoredSettings::default();
+    *requested = later_settings;
     Ok(())
 }
 

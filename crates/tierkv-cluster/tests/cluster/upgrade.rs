@@ -183,6 +183,25 @@ async fn setting_of_a_node_does_not_relax_a_default() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn erase_settings_of_a_node_relax_nothing_and_wait_for_the_upgrade() {
+    let earlier_bits = (1 << Feature::EraseBlocks as u32) - 1;
+    let features = FeatureSet::from_bits(FeatureSet::STABLE.to_bits() & earlier_bits);
+    let mut cluster = TestCluster::create_with_features(1, 1, features).await;
+    cluster.configure_node = |_, config| {
+        config.requested_settings.erase_block_ms = Some(1000);
+        config.requested_settings.erase_prefixes = Some(["card:".to_owned()].into_iter().collect());
+    };
+    cluster.start_nodes([0]).await;
+    assert_eq!(cluster.read_current_record().settings.erase_prefixes, None);
+    let store = cluster.backend.create_store(&cluster.env);
+    upgrade_cluster(&cluster.env, &store, FeatureSet::STABLE).await.unwrap();
+    sleep(10 * SECOND).await;
+    let engine = &cluster.get_node(0).engine;
+    assert_eq!(engine.get_settings().erase_block, ClusterSettings::default().erase_block);
+    assert!(engine.has_erase_prefix(b"card:1"));
+}
+
+#[tokio::test(start_paused = true)]
 async fn restore_of_an_older_record_relaxes_no_setting() {
     let cluster = TestCluster::start(1, 2).await;
     let store = cluster.backend.create_store(&cluster.env);
