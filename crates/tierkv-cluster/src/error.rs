@@ -51,6 +51,11 @@ pub enum ClusterError {
          forget {0} --former-caches`, and repeat this command; `--keep-cache` unblocks only takeovers and repair"
     )]
     UnregisteredCaches(String),
+    #[error(
+        "node {0} answers no ping, and has registered no former cache directory or process; start it, \
+         and repeat this command"
+    )]
+    NotReplaced(String),
     #[error("no other node can take over this node's namespaces")]
     NoSuccessor,
     #[error("{remaining_count} namespaces are not handed over yet; the drain continues")]

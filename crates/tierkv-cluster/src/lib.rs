@@ -56,8 +56,8 @@ pub use feed::is_feed_stream;
 pub use lost_watches::LostWatches;
 pub use membership::{
     ExitPolicy, Incarnation, LinkIdentity, LinkPeer, LinkSupport, NodeState, UpgradeError,
-    ensure_no_node_runs, forget_all_processes, forget_former_caches, forget_former_processes,
-    forget_node, list_node_addresses, upgrade_cluster, wait_for_settings,
+    ensure_no_node_runs, ensure_replacement_registered, forget_all_processes, forget_former_caches,
+    forget_former_processes, forget_node, list_node_addresses, upgrade_cluster, wait_for_settings,
 };
 pub use ownership::ReplicaRoute;
 pub use statistics::ClusterStatistics;

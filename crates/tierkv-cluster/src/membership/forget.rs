@@ -7,11 +7,15 @@ use tierkv_store::Store;
 use super::exit_wait::{ExitPolicy, compute_exit_wait, ensure_unanswered, wait_for_exit};
 use super::member::{Member, NodeState};
 use super::registration::Registration;
-use super::registry::{clear_unusable_registration, create_unreadable_error, update_registration};
-use super::stop_check::{ensure_nodes_stopped, list_named_node_ids};
+use super::registry::{
+    clear_unusable_registration, create_unreadable_error, read_registration, update_registration,
+};
+use super::stop_check::{ensure_no_ping_reply, ensure_nodes_stopped, list_named_node_ids};
 use crate::config::validate_name;
 use crate::error::ClusterError;
 use crate::transport::{MemberRecord, Network, Predecessor, RegistrationDetails};
+
+const PING_ROUND_COUNT: usize = 5;
 
 /// Records that the processes of `node_id` have ended and that its disks are gone. Takeovers and
 /// erasures then no longer wait for it. Refuses a node that answers through `network` or `store`, and
@@ -61,6 +65,34 @@ pub async fn forget_all_processes(
         Ok(Registration::Intact(member, details))
     };
     update_stopped_node(env, store, cluster_record, network, node_id, policy, record_stop).await
+}
+
+/// Fails if the registration of `node_id` has nothing former to forget, and no process answers for it.
+/// A replacement that is still starting would then register its predecessor after the operator's statement.
+pub async fn ensure_replacement_registered(
+    env: &Env,
+    store: &Store,
+    cluster_record: &ClusterRecord,
+    network: &dyn Network,
+    node_id: &str,
+) -> Result<(), ClusterError> {
+    validate_name("node_id", node_id)?;
+    for _ in 0..PING_ROUND_COUNT {
+        let Registration::Intact(member, details) = read_registration(store, node_id).await? else {
+            return Ok(());
+        };
+        if member.state == NodeState::Forgotten
+            || member.has_abandoned_cache
+            || details.may_predecessor_run()
+        {
+            return Ok(());
+        }
+        match ensure_no_ping_reply(env, cluster_record, network, &member).await {
+            Err(ClusterError::NodeIsRunning { .. }) => return Ok(()),
+            result => result?,
+        }
+    }
+    Err(ClusterError::NotReplaced(node_id.into()))
 }
 
 /// Records that every cache directory that `node_id` used before its current one is destroyed, so that

@@ -38,7 +38,8 @@ pub(crate) use self::discovery::watch_members;
 pub use self::exit_wait::ExitPolicy;
 pub(crate) use self::exited_processes::save_exited_processes;
 pub use self::forget::{
-    forget_all_processes, forget_former_caches, forget_former_processes, forget_node,
+    ensure_replacement_registered, forget_all_processes, forget_former_caches,
+    forget_former_processes, forget_node,
 };
 pub(crate) use self::gossip::{GOSSIP_QUEUE_CAPACITY, run_gossip};
 pub(crate) use self::inbox::Inbox;

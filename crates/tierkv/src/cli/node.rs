@@ -6,8 +6,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use tierkv_admin::Admin;
 use tierkv_cluster::{
-    ExitPolicy, NodeState, UdpNetwork, forget_all_processes, forget_former_caches,
-    forget_former_processes, forget_node,
+    ExitPolicy, NodeState, UdpNetwork, ensure_replacement_registered, forget_all_processes,
+    forget_former_caches, forget_former_processes, forget_node,
 };
 use tierkv_runtime::Env;
 
@@ -76,6 +76,12 @@ pub async fn run_node_command(command: NodeCommand) -> Result<()> {
         } => {
             let env = Env::for_current_runtime();
             let store = location.open_store(&env).await?;
+            // This also works with a lost cluster record, whose repair may need this command first.
+            let record = Admin::open(env.clone(), store.clone()).await?.cluster_record;
+            let network = open_probe_network()?;
+            if former_caches || former_processes {
+                ensure_replacement_registered(&env, &store, &record, &network, &target).await?;
+            }
             if former_caches {
                 forget_former_caches(&env, &store, &target).await?;
                 print_line(format!(
@@ -91,9 +97,6 @@ pub async fn run_node_command(command: NodeCommand) -> Result<()> {
             if former_caches || former_processes {
                 return Ok(());
             }
-            // This also works with a lost cluster record, whose repair may need this command first.
-            let record = Admin::open(env.clone(), store.clone()).await?.cluster_record;
-            let network = open_probe_network()?;
             let report_wait = |duration: Duration| {
                 let duration = humantime::format_duration(Duration::from_secs(duration.as_secs()));
                 eprintln!(

@@ -112,3 +112,16 @@ fn restored_bucket_is_refused_until_repair_accepts_it() {
         assert_eq!(client.run_command(&["GET", "key"]), Reply::Text("old".into()));
     }
 }
+
+#[test]
+fn former_caches_are_forgotten_only_once_the_replacement_has_registered() {
+    let mut cluster = Cluster::start(1, 1, "");
+    cluster.stop_node(0);
+    cluster.remove_cache_directories();
+    let mut forget = cluster.store.create_command(&["node", "forget", "node0", "--former-caches"]);
+    assert!(run_to_error(&mut forget).contains("start it, and repeat this command"));
+    cluster.start_all_nodes();
+    for _ in 0..2 {
+        run_to_success(&mut forget);
+    }
+}

@@ -151,7 +151,12 @@ impl Deployment {
     pub fn forget_former_caches(&self) -> anyhow::Result<()> {
         for node in &self.nodes {
             let arguments = ["node", "forget", &node.id, "--former-caches"];
-            run_command(&mut self.launcher.create_command(&arguments))?;
+            // A node that is down has nothing to forget until its next process has registered.
+            if let Err(error) = run_command(&mut self.launcher.create_command(&arguments))
+                && !format!("{error:#}").contains("has registered no former cache directory")
+            {
+                return Err(error);
+            }
         }
         Ok(())
     }
