@@ -115,8 +115,12 @@ impl S3Backend {
 
     async fn find_archive_tier(&self) -> Result<Option<String>, BackendError> {
         let reply = self.send_with_retries(Method::GET, "", &[("intelligent-tiering", "")]).await?;
-        let RuleList { rules, is_truncated } =
-            reply.parse_configuration("ListBucketIntelligentTieringConfigurationsOutput")?;
+        // Amazon's API reference has the first name, and its SDK for Java the second.
+        let root_name = "ListBucketIntelligentTieringConfigurationsOutput";
+        let RuleList { rules, is_truncated } = match reply.parse_xml(root_name) {
+            Ok(list) if reply.status.is_success() => list,
+            _ => reply.parse_configuration("ListIntelligentTieringConfigurationsResult")?,
+        };
         match rules.iter().find(|rule| rule.applies_to_prefix(&self.config.prefix)) {
             Some(Rule { id, .. }) => Ok(Some(format!(
                 "Intelligent-Tiering configuration {id:?} archives the cluster's objects"

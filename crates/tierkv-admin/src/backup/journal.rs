@@ -172,9 +172,11 @@ impl Admin {
         Ok(gaps.into_iter().collect())
     }
 
-    /// Checks the objects of a backup that no manifest names. It does nothing for a cluster.
-    pub async fn verify_backup_objects(&self) -> Result<()> {
-        let Some(source) = &self.cluster_record.source else { return Ok(()) };
+    /// Checks the objects that no manifest names: the scripts, and the fence and journal of a backup.
+    pub async fn verify_unnamed_objects(&self) -> Result<()> {
+        let Some(source) = &self.cluster_record.source else {
+            return verify_scripts(&self.store, "delete it, and load that script again").await;
+        };
         let advice =
             "the cluster's deletes fail, so promote this backup, or destroy it and start another";
         let fence = read_object::<BackupFence>(&self.store, FENCE_KEY).await;
@@ -184,7 +186,7 @@ impl Admin {
             fence.is_some_and(|fence| fence.backup_id == source.id),
             "{FENCE_KEY} is missing or corrupt; {advice}"
         );
-        verify_scripts(&self.store).await?;
+        verify_scripts(&self.store, "restart `tierkv backup` to replace it").await?;
         self.verify_journal().await
     }
 

@@ -46,13 +46,13 @@ async fn read_script(store: &Store, key: &str) -> Result<StoredScript> {
     })
 }
 
-/// Fails if a listed script of `store` is unreadable.
-pub(super) async fn verify_scripts(store: &Store) -> Result<()> {
+/// Fails with `advice` if a listed script of `store` is unreadable.
+pub(super) async fn verify_scripts(store: &Store, advice: &str) -> Result<()> {
     for key in list_scripts(store).await? {
-        let is_intact = matches!(read_script(store, &key).await?, StoredScript::Intact(_));
+        let is_unreadable = matches!(read_script(store, &key).await?, StoredScript::Unreadable);
         ensure!(
-            is_intact || !list_scripts(store).await?.contains(&key),
-            "{key} is unreadable; restart `tierkv backup` to replace it"
+            !is_unreadable || !list_scripts(store).await?.contains(&key),
+            "{key} is unreadable; {advice}"
         );
     }
     Ok(())

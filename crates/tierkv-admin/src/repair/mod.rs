@@ -135,7 +135,22 @@ impl NamespacePlan {
     /// never happened, so rebuilding the manifest can show older values. Only the operator can rule
     /// that out.
     fn needs_trusted_logs(&self, options: &RepairOptions) -> bool {
-        self.base.is_some() && self.has_lost_commit() && !options.accepts_lost_logs()
+        self.base.is_some()
+            && self.has_lost_commit()
+            && !options.accepts_lost_logs()
+            && !(options.drops_damaged && self.is_recreated())
+    }
+
+    /// Returns whether `base` is the empty manifest of an earlier repair, which may have been interrupted
+    /// between its two uploads. An owner's activation would have replaced it before any write.
+    fn is_recreated(&self) -> bool {
+        self.base.as_ref().is_some_and(|base| {
+            base.request_floor_ms > 0
+                && base.last_batch == 0
+                && base.tree.runs.is_empty()
+                && base.owner.is_none()
+                && base.owner_epoch.is_none()
+        })
     }
 
     /// Returns whether an object that may hold the last commit is unreadable.
@@ -298,13 +313,18 @@ impl NamespacePlan {
         } else if self.may_undo_commits(options) {
             steps.push(ACCEPTED_LOSS_STEP.to_owned());
         }
-        if self.streams.is_ahead {
+        if self.streams.is_ahead || options.accepts_rollback {
+            let (cause, complete_until_ms) = match self.streams.complete_until_ms {
+                time_ms if self.streams.is_ahead => {
+                    ("its commit stream is newer than that manifest", time_ms)
+                }
+                _ => ("it has every delete from before its last commit", base.clock_ms),
+            };
             let lead_ms = self.clock_lead_ms.unwrap_or(MAX_CLOCK_LEAD_MS);
-            let time = UNIX_EPOCH
-                + Duration::from_millis(self.streams.complete_until_ms.saturating_sub(lead_ms));
+            let time =
+                UNIX_EPOCH + Duration::from_millis(complete_until_ms.saturating_sub(lead_ms));
             steps.push(format!(
-                "its commit stream is newer than that manifest: repeat the deletes made since {}, \
-                 also if the copy was taken later",
+                "{cause}: repeat the deletes made since {}, also if the copy was taken later",
                 humantime::format_rfc3339_seconds(time)
             ));
         }

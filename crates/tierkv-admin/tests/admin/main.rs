@@ -15,6 +15,7 @@ mod lost_edits;
 mod lost_manifest;
 mod lost_segment;
 mod lost_stream_logs;
+mod repeated_repairs;
 mod restored_copies;
 mod running_owner;
 mod source_logs;

@@ -106,13 +106,14 @@ async fn store_that_cannot_answer_is_unknown_and_withdraws_no_harmful_rule() {
 
 #[tokio::test]
 async fn intelligent_tiering_is_harmful_only_with_an_archive_tier() {
-    for (prefix, is_truncated, expected) in [
-        ("a/", false, LifecycleState::Harmful),
-        ("c/", false, LifecycleState::Safe),
-        ("c/", true, LifecycleState::Unknown),
+    let root = "ListBucketIntelligentTieringConfigurationsOutput";
+    for (root, prefix, is_truncated, expected) in [
+        (root, "a/", false, LifecycleState::Harmful),
+        ("ListIntelligentTieringConfigurationsResult", "a/", false, LifecycleState::Harmful),
+        (root, "c/", false, LifecycleState::Safe),
+        (root, "c/", true, LifecycleState::Unknown),
     ] {
         let server = MockServer::start(move |request| {
-            let root = "ListBucketIntelligentTieringConfigurationsOutput";
             let body = match request.uri().query().unwrap().starts_with("lifecycle") {
                 true => format_configuration(&format_transition("INTELLIGENT_TIERING")),
                 false => format!(

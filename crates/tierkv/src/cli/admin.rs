@@ -84,13 +84,13 @@ pub async fn open_admin(location: &StoreOptions) -> Result<Admin> {
 
 pub async fn run_verify(args: VerifyArgs) -> Result<()> {
     let admin = open_admin(&args.location).await?;
-    admin.verify_backup_objects().await?;
     let report = admin.verify(&args.namespace).await?;
     print_line(if args.json {
         serde_json::to_string_pretty(&report)?
     } else {
         report.to_string()
     })?;
+    admin.verify_unnamed_objects().await?;
     let damaged_count = report.count_damaged_objects();
     ensure!(damaged_count == 0, "damaged objects: {damaged_count}; see `tierkv repair`");
     Ok(())

@@ -221,6 +221,16 @@ fn cutover_has_exactly_the_scripts_of_the_cluster() {
 }
 
 #[test]
+fn verify_reads_the_scripts_of_a_cluster() {
+    let cluster = Cluster::start(1, 1, "");
+    cluster.create_client().run_command(&["SCRIPT", "LOAD", "return 'a long enough script'"]);
+    let key = &cluster.store.list_keys("lua/sha1/")[0];
+    run_to_success(&mut cluster.store.create_command(&["verify"]));
+    corrupt_object(&cluster.store, key);
+    assert!(run_to_last_error(&mut cluster.store.create_command(&["verify"])).contains(key));
+}
+
+#[test]
 fn verify_reads_the_fence() {
     let (_cluster, target, _) = start_with_backup("");
     corrupt_object(&target, "backup/fence");
