@@ -33,6 +33,8 @@ use crate::record::{RecordKind, RecordRef};
 
 const MALFORMED_INDEX: FormatError = FormatError::Malformed("member index");
 const SIGN_BIT: u64 = 1 << 63;
+/// The bits of a sorted set's cursor that identify its seed.
+const CURSOR_TAG_MASK: u64 = (1 << 20) - 1;
 
 /// Returns an integer with the order of `score`, which is not NaN. It does not distinguish -0 from 0.
 #[inline]
@@ -231,26 +233,35 @@ impl<'a> CollectionView<'a> {
     /// 0 after the last page.
     ///
     /// A cursor is a member hash, so a member that exists during a whole iteration is returned
-    /// whatever else changes. A small collection is always a single page.
+    /// whatever else changes. A small collection is always a single page. The hashes of a sorted set
+    /// depend on its seed, so the iteration starts again if the cursor has the tag of another seed.
     pub fn scan(&self, cursor: u64, count: usize) -> Result<(Vec<Entry<'a>>, u64), FormatError> {
         if self.get_member_count() <= layout::MAX_UNINDEXED_COUNT {
             return Ok((self.iter().collect::<Result<_, _>>()?, 0));
         }
         let is_indexed = self.layout.has_member_index();
+        // A page covers all hashes that differ only in the bits of the tag. The tag is never 0.
+        let tag_mask = if is_indexed { CURSOR_TAG_MASK } else { 0 };
+        let tag = u64::from(self.layout.seed) % CURSOR_TAG_MASK + 1;
+        let first_hash = match is_indexed {
+            true if cursor & tag_mask == tag => (cursor | tag_mask).saturating_add(1),
+            true => 0,
+            false => cursor,
+        };
         let entries = match is_indexed {
-            true => Either::Left(self.iter_member_index(cursor)?),
+            true => Either::Left(self.iter_member_index(first_hash)?),
             false => Either::Right(self.get_members().iter_from_key(cursor)?),
         };
-        let (mut page, mut next_cursor) = (Vec::<Entry<'a>>::new(), 0);
+        let (mut page, mut next_hash) = (Vec::<Entry<'a>>::new(), 0);
         let (mut keys, mut visited_count) = (std::collections::BTreeMap::new(), 0);
         for entry in entries {
             let entry = entry?;
             // The index gives only scores, so a page visits all members that have one of them. If
             // those are many, it returns a fixed share of them, which keeps an iteration linear.
             if page.len() >= count.max(visited_count / 16)
-                && page.last().is_some_and(|last| last.key < entry.key)
+                && page.last().is_some_and(|last| last.key | tag_mask < entry.key)
             {
-                next_cursor = entry.key;
+                next_hash = entry.key & !tag_mask;
                 break;
             }
             page.push(entry);
@@ -265,7 +276,7 @@ impl<'a> CollectionView<'a> {
             }
         }
         if is_indexed {
-            let hashes = cursor..=next_cursor.wrapping_sub(1);
+            let hashes = first_hash..=next_hash.wrapping_sub(1);
             page.clear();
             for entry in keys.into_values().flat_map(|indexes| self.iter_range(indexes)) {
                 let entry = entry?;
@@ -274,7 +285,9 @@ impl<'a> CollectionView<'a> {
                 }
             }
         }
-        Ok((page, next_cursor))
+        // Release 0.3.0 takes a cursor as the first hash of its page, so it must not exceed `next_hash`.
+        let has_tag = is_indexed && next_hash > 0;
+        Ok((page, if has_tag { (next_hash - 1) & !tag_mask | tag } else { next_hash }))
     }
 
     /// Checks every entry, their order and the member index, in linear time.

@@ -289,3 +289,27 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn scan_returns_every_member_if_the_seed_changes() {
+    let (kind, names) = (RecordKind::SortedSet, Vec::from_iter((0..2000).map(|n| format!("m{n}"))));
+    let entries = Vec::from_iter(
+        names.iter().map(|name| Entry::new(kind, name.as_bytes(), name.len() as f64)),
+    );
+    let records = [1, 2].map(|seed| {
+        apply_update(kind, None, encode_collection(kind, seed, entries.clone())).unwrap()
+    });
+    let views =
+        records.each_ref().map(|record| CollectionView::from_record(record.view()).unwrap());
+    let (mut members, mut cursor) = (std::collections::BTreeSet::new(), 0);
+    for page_index in 0.. {
+        let page;
+        (page, cursor) = views[usize::from(page_index >= 5)].scan(cursor, 100).unwrap();
+        members.extend(page.iter().map(|entry| entry.bytes));
+        if cursor == 0 {
+            assert!(page_index > 5);
+            break;
+        }
+    }
+    assert_eq!(members.len(), names.len());
+}
