@@ -163,7 +163,7 @@ define_commands! {
         LLen         "llen"          2, Read,   Read,       First, FAST;
         LIndex       "lindex"        3, Read,   Read,       First, RETURNS_DATA;
         LRange       "lrange"        4, Read,   Read,       First, RETURNS_DATA;
-        LPos         "lpos"         -3, Read,   Read,       First, 0;
+        LPos         "lpos"         -3, Read,   Read,       First, RETURNS_DATA;
         LPush        "lpush"        -3, Write,  Write,      First, FAST | GROWS;
         RPush        "rpush"        -3, Write,  Write,      First, FAST | GROWS;
         LPushX       "lpushx"       -3, Write,  Write,      First, FAST | GROWS;

@@ -53,6 +53,12 @@ impl ReplyGate {
         self.is_closed
     }
 
+    /// Returns whether a reply of `reply_bytes`, whose command cannot wait, must become `OOM`.
+    #[inline]
+    pub fn is_refused(&self, reply_bytes: usize) -> bool {
+        self.is_closed && reply_bytes > LARGE_REPLY_BYTES
+    }
+
     /// Returns the size above which the reply to a read is discarded.
     #[inline]
     pub fn get_max_reply_bytes(&self) -> usize {

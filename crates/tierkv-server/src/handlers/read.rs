@@ -231,6 +231,16 @@ impl Session {
         Flow::Started
     }
 
+    /// Queues the rendered reply of a command without an effect, unless the client buffers have no room for it.
+    pub(super) fn finish_gated_reply(&mut self, request: &Request<'_>) -> Flow {
+        if !self.reply_gate.is_refused(self.replies.get_rendered_length()) {
+            return self.finish_immediate(request);
+        }
+        self.replies.take_rendered();
+        self.replies.push_failure(CommandLabel::new(request, None), Failure::ClientBuffersFull);
+        Flow::Started
+    }
+
     /// `render` writes the reply. It also runs to find out whether the reply depends on an uncertain expiry.
     pub(super) fn queue_read_reply(
         &mut self,
@@ -252,16 +262,37 @@ impl Session {
 pub(crate) async fn finish_read(
     worker: Arc<Worker>,
     protocol: Protocol,
-    StartedRead { mut read, confirmation, guard }: StartedRead,
+    read: StartedRead,
     cost: Cost,
     deadlines: ReadDeadlines,
     render: impl Fn(&Snapshot, &mut ReplyWriter<'_>),
 ) -> OperationResult {
+    let render_reply = |snapshot: &Snapshot| render_snapshot(&worker, protocol, snapshot, &render);
+    let snapshot = wait_for_snapshot(&worker, read, cost, deadlines, render_reply).await?;
+    let check_size = |byte_count: usize| {
+        let is_refused =
+            byte_count > LARGE_REPLY_BYTES && worker.server.is_client_memory_exhausted();
+        if is_refused { Err(Failure::ClientBuffersFull) } else { Ok(()) }
+    };
+    check_size(count_value_bytes(&snapshot))?;
+    // A reply can be much larger than its rows.
+    let reply = render_snapshot(&worker, protocol, &snapshot, &render);
+    check_size(reply.len()).map(|()| reply)
+}
+
+/// Waits for the rows and for the confirmation. `render_reply` tells whether the reply depends on an
+/// uncertain expiry.
+pub(super) async fn wait_for_snapshot(
+    worker: &Worker,
+    StartedRead { mut read, confirmation, guard }: StartedRead,
+    cost: Cost,
+    deadlines: ReadDeadlines,
+    render_reply: impl Fn(&Snapshot) -> Vec<u8>,
+) -> Result<Snapshot, Failure> {
     if let Some(deadline) = deadlines.client {
         read =
             guard.get_namespace().limit_read(read, cost.read_count, cost.request_bytes, deadline);
     }
-    let render_reply = |snapshot: &Snapshot| render_snapshot(&worker, protocol, snapshot, &render);
     let is_same_reply =
         |left: &Snapshot, right: &Snapshot| render_reply(left) == render_reply(right);
     let result = match (read, deadlines.backlog) {
@@ -296,12 +327,7 @@ pub(crate) async fn finish_read(
         ))
         .await?;
     }
-    if count_value_bytes(&snapshot) > LARGE_REPLY_BYTES
-        && worker.server.is_client_memory_exhausted()
-    {
-        return Err(Failure::ClientBuffersFull);
-    }
-    Ok(render_reply(&snapshot))
+    Ok(snapshot)
 }
 
 /// Returns the output of `render`.

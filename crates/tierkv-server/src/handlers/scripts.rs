@@ -139,7 +139,7 @@ impl Session {
         let scripts = self.worker.server.scripts.clone();
         let mut runner = ScriptRunner::new(&scripts);
         runner.run_without_keys(expanded.command, expanded.arguments, &mut self.get_writer());
-        Ok(self.finish_immediate(request))
+        Ok(self.finish_gated_reply(request))
     }
 
     /// Returns `arguments` with an `EVAL` or `EVAL_RO` of `text` at `index`, and with the caller.

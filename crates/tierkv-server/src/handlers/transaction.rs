@@ -184,7 +184,7 @@ impl Session {
                 return Ok(flow);
             }
         }
-        Ok(self.finish_immediate(request))
+        Ok(self.finish_gated_reply(request))
     }
 
     /// Takes `script` unless the request is blocked.

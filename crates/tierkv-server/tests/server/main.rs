@@ -51,6 +51,7 @@ mod proxy_memory;
 mod rate_limits;
 mod read_deadlines;
 mod recreated_keys;
+mod reply_memory;
 mod request_fuzzing;
 mod request_records;
 mod scripts;

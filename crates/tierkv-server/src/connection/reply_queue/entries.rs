@@ -134,8 +134,13 @@ impl Entries {
 
     /// Removes the rendered reply that is not queued yet.
     pub fn take_rendered(&mut self) -> Vec<u8> {
-        let length = self.staged.get_length() - self.staged_entry_bytes;
+        let length = self.get_rendered_length();
         self.staged.buffer.drain(self.staged.buffer.len() - length..).collect()
+    }
+
+    #[inline]
+    pub fn get_rendered_length(&self) -> usize {
+        self.staged.get_length() - self.staged_entry_bytes
     }
 
     /// Queues the rendered reply. With `is_committing`, it waits for [`Self::finish_commit`].

@@ -222,6 +222,12 @@ impl ReplyQueue {
         self.entries.take_rendered()
     }
 
+    /// Returns the length of the reply that is rendered, and not queued yet.
+    #[inline]
+    pub fn get_rendered_length(&self) -> usize {
+        self.entries.get_rendered_length()
+    }
+
     pub fn push_failure(&mut self, label: CommandLabel, failure: Failure) {
         let sequence = self.entries.push_running(label, ReleaseCondition::Immediate);
         self.entries.set_result(sequence, Err(failure));

@@ -222,7 +222,7 @@ impl Evaluator {
             writer.truncate(0);
             writer.write_error(Failure::Invalid(message.into()).describe(0));
         }
-        transaction.recorded_reply = redact_reply(&reply, &parts);
+        transaction.recorded_reply = redact_reply(&reply, parts);
         if let Some(memory) = self.reply_memory.as_ref().filter(|_| reply.len() > LARGE_REPLY_BYTES)
         {
             *memory.reservation.lock() = Some(memory.pool.force_reserve(reply.capacity()));

@@ -8,6 +8,10 @@ const APPLIED_REPLY: &[u8] =
 const FAILED_SCRIPT_REPLY: &[u8] = b"-ERR this request already ran; its script failed and changed nothing, and its error is not kept\r\n";
 const RETURNED_ERROR_REPLY: &[u8] = b"-ERR this request already ran; its script kept its writes and returned an error, which is not kept\r\n";
 
+/// If a reply is longer, its parts above [`MAX_SHORT_PART_BYTES`] are not kept.
+const MAX_RECORDED_BYTES: usize = 4 << 20;
+const MAX_SHORT_PART_BYTES: usize = 1 << 10;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum ReplyContent {
     Storable,
@@ -21,7 +25,16 @@ pub(super) type ReplyParts = SmallVec<[(usize, ReplyContent); 2]>;
 
 /// Returns `None` if the record may hold `reply`. If no command failed, one `APPLIED` stands for all of
 /// it. Otherwise each command keeps an element, so that a repeat shows the same failures.
-pub(super) fn redact_reply(reply: &[u8], parts: &ReplyParts) -> Option<Vec<u8>> {
+pub(super) fn redact_reply(reply: &[u8], mut parts: ReplyParts) -> Option<Vec<u8>> {
+    if reply.len() > MAX_RECORDED_BYTES {
+        let mut end = reply.len();
+        for (start, content) in parts.iter_mut().rev() {
+            if *content == ReplyContent::Storable && end - *start > MAX_SHORT_PART_BYTES {
+                *content = ReplyContent::MayHoldData;
+            }
+            end = *start;
+        }
+    }
     let is_error = |start: usize| reply.get(start) == Some(&b'-');
     if parts.iter().all(|(_, content)| *content == ReplyContent::Storable) {
         return None;
