@@ -20,7 +20,7 @@ use tierkv_runtime::TaskClass;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::time::Instant;
 
-use super::read::{ReadDeadlines, StartedRead, finish_read, render_records, render_snapshot};
+use super::read::{ReadDeadlines, StartedRead, render_records, render_snapshot, wait_for_snapshot};
 use crate::connection::Cost;
 use crate::failure::Failure;
 use crate::link::{BatchHeader, ForwardedCommand, ResponseHeader, encode_outcome};
@@ -124,13 +124,15 @@ struct ParsedRead<'a> {
 }
 
 impl ParsedRead<'_> {
-    fn write_reply(&self, snapshot: &Snapshot, writer: &mut ReplyWriter<'_>) {
-        render_records(self.command, self.arguments, &snapshot.records, snapshot.now_ms, writer);
-    }
-
     fn render_reply(&self, worker: &Worker, snapshot: &Snapshot) -> Vec<u8> {
         let render = |snapshot: &Snapshot, writer: &mut ReplyWriter<'_>| {
-            self.write_reply(snapshot, writer);
+            render_records(
+                self.command,
+                self.arguments,
+                &snapshot.records,
+                snapshot.now_ms,
+                writer,
+            );
         };
         render_snapshot(worker, self.protocol, snapshot, render)
     }
@@ -171,10 +173,11 @@ impl ReplicaBatch<'_> {
         };
         let mut outcomes =
             futures::stream::iter(0..reads.len()).map(start_read).buffered(MAX_LOAD_COUNT);
-        for command in commands {
+        for (command, read) in commands.iter().zip(&reads) {
             let Some(outcome) = outcomes.next().await else { break };
+            // Only the reply that is next has credit, so the waiting reads hold just their shared rows.
             let mut reply = Vec::new();
-            let outcome = outcome.map_reply(|bytes| reply = bytes);
+            let outcome = outcome.map_reply(|rows| reply = read.render_reply(self.worker, &rows));
             let Some(remaining_bytes) = credit_bytes.checked_sub(reply.len()) else {
                 let refusal = Refusal::NoCredit { reply_bytes: reply.len() as u32 };
                 return encode_outcome(command.number, Outcome::Refused(refusal), output);
@@ -216,7 +219,7 @@ impl ReplicaBatch<'_> {
         self.readers.iter().filter_map(find_guard).collect()
     }
 
-    async fn read_as_replica(&self, read: &ParsedRead<'_>) -> Outcome<Vec<u8>> {
+    async fn read_as_replica(&self, read: &ParsedRead<'_>) -> Outcome<Snapshot> {
         let render = |snapshot: &Snapshot| read.render_reply(self.worker, snapshot);
         let is_same_reply = |left: &Snapshot, right: &Snapshot| render(left) == render(right);
         let result = match self.readers.get(&read.namespace).unwrap_or(&Err(ReplicaRefusal::NoTerm))
@@ -224,13 +227,10 @@ impl ReplicaBatch<'_> {
             Ok(reader) => reader.read_keys(&read.keys, self.scope, is_same_reply).await,
             Err(cause) => Err(*cause),
         };
-        result.map_or_else(
-            |cause| self.refuse_read(cause),
-            |snapshot| Outcome::Completed(render(&snapshot)),
-        )
+        result.map_or_else(|cause| self.refuse_read(cause), Outcome::Completed)
     }
 
-    fn refuse_read(&self, cause: ReplicaRefusal) -> Outcome<Vec<u8>> {
+    fn refuse_read(&self, cause: ReplicaRefusal) -> Outcome<Snapshot> {
         let counters = &mut self.worker.metrics.lock().counters;
         *counters.replica_refusals_total_by_cause.entry(cause).or_default() += 1;
         match cause {
@@ -247,7 +247,7 @@ impl ReplicaBatch<'_> {
         parsed: &'a ParsedRead<'a>,
         guard: &NamespaceGuard,
         sequence: &mut ReadSequence,
-    ) -> BoxFuture<'a, Outcome<Vec<u8>>> {
+    ) -> BoxFuture<'a, Outcome<Snapshot>> {
         record_probe("server.hedge_reaches_successor");
         let read = guard.get_namespace().read_in_sequence(&parsed.keys, sequence);
         if matches!(read, Read::Pending(_)) && self.scope == ReadScope::Caches {
@@ -255,16 +255,13 @@ impl ReplicaBatch<'_> {
         }
         let (confirmation, guard) = (guard.join_confirmation(self.ticket), guard.clone());
         let start_time = Instant::now();
-        let reply = finish_read(
-            self.worker.clone(),
-            parsed.protocol,
+        let snapshot = wait_for_snapshot(
+            self.worker,
             StartedRead { read, confirmation, guard },
             Cost { request_bytes: 0, read_count: parsed.keys.len() },
             ReadDeadlines { start_time, client: None, backlog: None, confirmation: None },
-            |snapshot: &Snapshot, writer: &mut ReplyWriter<'_>| {
-                parsed.write_reply(snapshot, writer)
-            },
+            |snapshot: &Snapshot| parsed.render_reply(self.worker, snapshot),
         );
-        reply.map(|result| result.map_or_else(Outcome::Failed, Outcome::Completed)).boxed()
+        snapshot.map(|result| result.map_or_else(Outcome::Failed, Outcome::Completed)).boxed()
     }
 }
