@@ -16,12 +16,34 @@ const MAX_NANOSECONDS_PER_STEP: u64 = 25;
 /// Reading the CPU time is a system call.
 const CPU_SAMPLE_INTERVAL: Duration = Duration::from_millis(5);
 
+/// Measures the CPU time of the current thread. It ignores the first 5 ms, and lags by up to as much.
+#[derive(Clone, Copy, Default)]
+pub struct CpuClock {
+    last_sample_time: Option<Instant>,
+    first_cpu_time: Option<Duration>,
+    used_time: Duration,
+}
+
+impl CpuClock {
+    /// Returns the CPU time since the first call.
+    #[inline]
+    pub fn measure_time(&mut self) -> Duration {
+        let now = Instant::now();
+        if now - *self.last_sample_time.get_or_insert(now) >= CPU_SAMPLE_INTERVAL {
+            self.last_sample_time = Some(now);
+            let time = clock_gettime(ClockId::ThreadCPUTime);
+            let time = Duration::new(time.tv_sec as u64, time.tv_nsec as u32);
+            self.used_time = time.saturating_sub(*self.first_cpu_time.get_or_insert(time));
+        }
+        self.used_time
+    }
+}
+
 /// The steps that scripts have used. All of them must run on one thread.
 #[derive(Clone, Copy, Default)]
 pub struct Budget {
     step_count: u64,
-    last_sample_time: Option<Instant>,
-    first_cpu_time_ns: Option<u64>,
+    cpu_clock: CpuClock,
 }
 
 impl Budget {
@@ -38,14 +60,7 @@ impl Budget {
     }
 
     pub(crate) fn add_cpu_time(&mut self) {
-        let now = Instant::now();
-        if now - *self.last_sample_time.get_or_insert(now) < CPU_SAMPLE_INTERVAL {
-            return;
-        }
-        self.last_sample_time = Some(now);
-        let time = clock_gettime(ClockId::ThreadCPUTime);
-        let time_ns = time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64;
-        let used_ns = time_ns.saturating_sub(*self.first_cpu_time_ns.get_or_insert(time_ns));
+        let used_ns = self.cpu_clock.measure_time().as_nanos() as u64;
         self.step_count = self.step_count.max(used_ns / MAX_NANOSECONDS_PER_STEP);
     }
 }

@@ -178,6 +178,8 @@ fn set_global_array(lua: Lua<'_>, name: &[u8], elements: Arguments<'_>) {
     lua.push_string(name);
     lua.push_table(elements.len(), 0);
     for (index, element) in (1..).zip(elements.iter()) {
+        // Interning a string takes long if many others have its hash.
+        lua.charge_steps(1);
         lua.push_string(element);
         lua.set_element(-2, index);
     }

@@ -16,7 +16,7 @@ mod state;
 use sha1::{Digest, Sha1};
 use tierkv_commands::{Arguments, Command, ReplyWriter};
 
-pub use self::budget::{Budget, MAX_STEP_COUNT};
+pub use self::budget::{Budget, CpuClock, MAX_STEP_COUNT};
 pub use self::interpreter::{check_script, run_script};
 
 /// The SHA-1 of a script's text, in lowercase hexadecimal.

@@ -6,7 +6,7 @@ use tierkv_format::OwnedKey;
 
 use super::client::run_stateless_command;
 use super::read::{StartedRead, render_records};
-use super::transaction_work::{MAX_WORK_BYTES, TOO_MUCH_WORK, estimate_work_bytes};
+use super::transaction_work::{TOO_MUCH_WORK, TransactionWork, estimate_work_bytes};
 use super::write::{REPLY_TOO_LARGE, Script};
 use super::{Flow, Session, route_request};
 use crate::connection::{Cost, KeyUse, Request};
@@ -50,7 +50,7 @@ fn render_script(
     time: TimeBounds,
     writer: &mut ReplyWriter<'_>,
 ) {
-    let (start, mut work_bytes) = (writer.get_length(), 0);
+    let (start, mut work) = (writer.get_length(), TransactionWork::default());
     writer.write_array_header(script.list_commands().len());
     let mut remaining_records = &snapshot.records[..];
     for (command, arguments) in script.list_commands() {
@@ -61,8 +61,8 @@ fn render_script(
             writer.write_error(REPLY_TOO_LARGE);
         } else if command.kind == CommandKind::Read {
             let row_bytes = records.iter().flatten().map(|row| row.view().get_value_length()).sum();
-            work_bytes += estimate_work_bytes(command, arguments, row_bytes);
-            if work_bytes > MAX_WORK_BYTES {
+            let work_bytes = estimate_work_bytes(command, arguments, row_bytes);
+            if !work.add_work(work_bytes) {
                 writer.truncate(start);
                 return writer.write_error(format_args!("ERR {TOO_MUCH_WORK}"));
             }

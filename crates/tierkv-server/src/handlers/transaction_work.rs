@@ -1,11 +1,17 @@
-//! Bounds the time for which one transaction occupies its thread, by the stored bytes that it processes.
+//! Bounds the time for which one transaction occupies its thread, by the stored bytes that it processes
+//! and by its CPU time.
+
+use std::time::Duration;
 
 use tierkv_commands::{
     Arguments, Command, CommandId, MAX_PATTERN_BYTES, MAX_REPEATED_COUNT, parse_integer,
 };
+use tierkv_lua::CpuClock;
 
 /// Copying this much takes about a second.
-pub(super) const MAX_WORK_BYTES: u64 = 4 << 30;
+const MAX_WORK_BYTES: u64 = 4 << 30;
+/// Ends a transaction whose work the estimate misses.
+const MAX_CPU_TIME: Duration = Duration::from_secs(3);
 pub(super) const TOO_MUCH_WORK: &str = "the transaction processes too much stored data; split it";
 /// Visiting each field of a hash takes about this many times as long as copying the hash.
 const FIELD_SCAN_FACTOR: u64 = 8;
@@ -15,6 +21,22 @@ const COMBINATION_FACTOR: u64 = 32;
 const SKETCH_WORK_BYTES: u64 = 128 << 10;
 /// The work of finding one member by its index.
 const RANDOM_CHOICE_WORK_BYTES: u64 = 4 << 10;
+
+/// The work of one run of a transaction, on one thread.
+#[derive(Default)]
+pub(super) struct TransactionWork {
+    byte_count: u64,
+    cpu_clock: CpuClock,
+}
+
+impl TransactionWork {
+    /// Adds the result of [`estimate_work_bytes`]. Returns false if the transaction must be refused.
+    #[inline]
+    pub fn add_work(&mut self, byte_count: u64) -> bool {
+        self.byte_count += byte_count;
+        self.byte_count <= MAX_WORK_BYTES && self.cpu_clock.measure_time() <= MAX_CPU_TIME
+    }
+}
 
 /// Returns the work of `command` on a row of `row_bytes`, as a number of copied bytes.
 pub(super) fn estimate_work_bytes(

@@ -2,6 +2,7 @@
 
 use tierkv_server::ServerConfig;
 
+use crate::collections::{repeat_operands, run_transaction};
 use crate::harness::start_single_node;
 
 #[tokio::test(start_paused = true)]
@@ -53,4 +54,30 @@ async fn intersection_of_too_many_bytes_is_refused() {
     let large_request = format!("SINTERCARD 1000{}", " set".repeat(1000));
     let steps = [("SINTERCARD 2 set set", ":1"), (&*large_request, "-ERR the command")];
     client.check_pipeline(&steps).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn transaction_that_takes_too_much_cpu_time_is_refused_whole() {
+    let node = start_single_node(ServerConfig::default()).await;
+    let mut client = node.connect();
+    assert_eq!(client.call(&repeat_operands("RPUSH k", "a", 0..200_000)).await, ":200000");
+    // The estimate misses the work of a trim, and these would take minutes.
+    let commands = ["COPY k {k}copy REPLACE", "LTRIM {k}copy 1 0"].repeat(100_000);
+    let reply = run_transaction(&mut client, &[&["INCR {k}count"], &commands[..]].concat()).await;
+    assert!(reply.starts_with("-ERR the transaction processes too much"), "{reply:.80}");
+    assert_eq!(client.call("EXISTS {k}count").await, ":0");
+}
+
+#[tokio::test(start_paused = true)]
+async fn short_scripts_of_one_transaction_share_the_cpu_time_limit() {
+    let node = start_single_node(ServerConfig::default()).await;
+    let mut client = node.connect();
+    assert_eq!(client.call("SETBIT k 100000000 1").await, ":0");
+    // Each script copies the string.
+    let script = "redis.call('SETBIT','k',ARGV[1],1)return(redis.call('SETBIT','k',ARGV[1]+1,1))";
+    let commands =
+        Vec::from_iter((0..10_000).map(|index| format!("EVAL {script} 1 k {}", index * 2)));
+    let reply =
+        run_transaction(&mut client, &Vec::from_iter(commands.iter().map(String::as_str))).await;
+    assert!(reply.contains("exceeded"), "{reply:.80}");
 }

@@ -24,7 +24,7 @@ use crate::handlers::client::run_stateless_command;
 use crate::handlers::erasure::{run_erase, run_unblock};
 use crate::handlers::import::run_import;
 use crate::handlers::read::get_max_reply_bytes;
-use crate::handlers::transaction_work::{MAX_WORK_BYTES, TOO_MUCH_WORK, estimate_work_bytes};
+use crate::handlers::transaction_work::{TOO_MUCH_WORK, TransactionWork, estimate_work_bytes};
 use crate::scripts::Scripts;
 use crate::security::{AuditEvent, AuditLog, OK_OUTCOME, PendingEvent};
 
@@ -250,7 +250,7 @@ impl Evaluator {
             writer.write_array_header(self.steps.len());
         }
         let mut keyspace = TransactionKeyspace::new(transaction, self.hasher, None);
-        let mut work_bytes = 0;
+        let mut work = TransactionWork::default();
         for step in &self.steps {
             let start = writer.get_length();
             let mut outcome = None;
@@ -280,12 +280,12 @@ impl Evaluator {
                 };
                 parts.push((start, content));
             }
-            work_bytes += estimate_work_bytes(
+            let work_bytes = estimate_work_bytes(
                 step.command,
                 step.arguments.view(),
                 std::mem::take(&mut keyspace.max_row_bytes),
             );
-            if work_bytes > MAX_WORK_BYTES {
+            if !work.add_work(work_bytes) {
                 keyspace.transaction.refuse_request(WriteError::TooLarge(TOO_MUCH_WORK));
             }
             if keyspace.transaction.is_refused() {
