@@ -39,6 +39,8 @@ pub enum Feature {
     ReplicaReads = 16,
     /// The manifest counts restores, and a barrier has the earliest expiry time of later ingests.
     RestoreHistory = 18,
+    /// The name of a stored script can end with the generation in which it was loaded.
+    ScriptGenerations = 19,
 }
 
 impl Feature {
@@ -55,6 +57,7 @@ impl Feature {
         Self::OpenMigrations,
         Self::Snapshots,
         Self::Scripts,
+        Self::ScriptGenerations,
         Self::ReplicaFeed,
         Self::PrefixDrops,
         Self::RestoreHistory,

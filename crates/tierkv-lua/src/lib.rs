@@ -34,6 +34,16 @@ pub fn parse_digest(text: &[u8]) -> Option<ScriptDigest> {
     digest.iter().all(u8::is_ascii_hexdigit).then(|| digest.map(|digit| digit.to_ascii_lowercase()))
 }
 
+/// Returns the digest in the name of a stored script, which is `DIGEST` or `DIGEST-GENERATION`.
+pub fn parse_script_name(name: &str) -> Option<ScriptDigest> {
+    let parse =
+        |text: &str| parse_digest(text.as_bytes()).filter(|digest| digest == text.as_bytes());
+    match name.split_once('-') {
+        Some((digest, generation)) => parse(generation).and(parse(digest)),
+        None => parse(name),
+    }
+}
+
 /// The environment of one script call.
 pub trait Host {
     /// Returns the error reply if the script must not run this command on these keys.

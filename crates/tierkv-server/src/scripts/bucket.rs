@@ -1,8 +1,12 @@
 //! The scripts of `SCRIPT LOAD` in the bucket. `lua/sha1/DIGEST` holds a text, whose checksum is its name.
+//! After a flush, the name ends with its generation, so that no late DELETE of that flush applies to it.
+
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use tierkv_format::id::{SCRIPT_GENERATION_KEY, SCRIPT_PREFIX};
-use tierkv_lua::{ScriptDigest, compute_digest, parse_digest};
+use tierkv_format::{Feature, FeatureSet};
+use tierkv_lua::{ScriptDigest, compute_digest, parse_script_name};
 use tierkv_store::{
     Condition, Download, ETag, ListedName, Priority, PutOutcome, Store, StoreError,
 };
@@ -16,8 +20,8 @@ const MAX_ATTEMPT_COUNT: usize = 5;
 #[derive(Clone)]
 pub(crate) enum StoredScript {
     Intact(Bytes),
-    /// `SCRIPT LOAD` repairs it.
-    Damaged(ETag),
+    /// `SCRIPT LOAD` repairs the object with this key and ETag.
+    Damaged((String, ETag)),
     Absent,
 }
 
@@ -40,13 +44,6 @@ fn get_object_key(digest: &ScriptDigest) -> String {
     format!("{SCRIPT_PREFIX}{}", digest.escape_ascii())
 }
 
-fn parse_object_name(name: &str) -> ListedName<ScriptDigest> {
-    match parse_digest(name.as_bytes()) {
-        Some(digest) if digest == name.as_bytes() => ListedName::Selected(digest),
-        _ => ListedName::Malformed,
-    }
-}
-
 fn create_attempt_error(key: &str) -> StoreError {
     StoreError::Unavailable {
         key: key.into(),
@@ -59,21 +56,60 @@ impl ScriptBucket {
         Self { store, upload_permits: Semaphore::new(MAX_CONCURRENT_UPLOAD_COUNT) }
     }
 
+    /// Returns the keys of the scripts that start with `prefix`.
+    async fn list_keys(&self, prefix: &str) -> Result<BTreeSet<String>, StoreError> {
+        let parse_name = |suffix: &str| {
+            let key = format!("{prefix}{suffix}");
+            match key.strip_prefix(SCRIPT_PREFIX).and_then(parse_script_name) {
+                Some(_) => ListedName::Selected(key),
+                None => ListedName::Malformed,
+            }
+        };
+        self.store.list_confirmed(prefix, Priority::Load, parse_name).await
+    }
+
     pub async fn read_script(&self, digest: &ScriptDigest) -> Result<StoredScript, StoreError> {
-        let key = get_object_key(digest);
+        let mut script = self.read_object(get_object_key(digest), digest).await?;
+        if !matches!(script, StoredScript::Intact(_)) {
+            for key in self.list_keys(&format!("{}-", get_object_key(digest))).await? {
+                match self.read_object(key, digest).await? {
+                    intact @ StoredScript::Intact(_) => return Ok(intact),
+                    damaged @ StoredScript::Damaged(_) => script = damaged,
+                    StoredScript::Absent => {}
+                }
+            }
+        }
+        Ok(script)
+    }
+
+    async fn read_object(
+        &self,
+        key: String,
+        digest: &ScriptDigest,
+    ) -> Result<StoredScript, StoreError> {
         let download = self.store.get_verified_object(&key, Priority::Load, |object| {
             compute_digest(&object.bytes) == *digest
         });
         Ok(match download.await? {
             Download::Intact(object) => StoredScript::Intact(object.bytes),
-            Download::Invalid(object) => StoredScript::Damaged(object.etag),
+            Download::Invalid(object) => StoredScript::Damaged((key, object.etag)),
             Download::NotFound => StoredScript::Absent,
         })
     }
 
     /// Returns once a download has shown the intact object.
-    pub async fn write_script(&self, digest: &ScriptDigest, text: &Bytes) -> Result<(), LoadError> {
-        let key = get_object_key(digest);
+    pub async fn write_script(
+        &self,
+        digest: &ScriptDigest,
+        text: &Bytes,
+        features: FeatureSet,
+    ) -> Result<(), LoadError> {
+        let mut key = get_object_key(digest);
+        if features.contains(Feature::ScriptGenerations)
+            && let Some(generation) = self.read_generation().await?
+        {
+            key += &format!("-{}", compute_digest(generation.as_bytes()).escape_ascii());
+        }
         if self
             .store
             .get_object(&key, Priority::Load)
@@ -84,10 +120,10 @@ impl ScriptBucket {
         }
         let _permit = self.upload_permits.acquire().await;
         for _ in 0..MAX_ATTEMPT_COUNT {
-            let condition = match self.read_script(digest).await? {
+            let (key, condition) = match self.read_script(digest).await? {
                 StoredScript::Intact(_) => return Ok(()),
-                StoredScript::Damaged(etag) => Condition::IfMatch(etag),
-                StoredScript::Absent => Condition::IfAbsent,
+                StoredScript::Damaged((key, etag)) => (key, Condition::IfMatch(etag)),
+                StoredScript::Absent => (key.clone(), Condition::IfAbsent),
             };
             if matches!(condition, Condition::IfAbsent)
                 && self.store.list_all(SCRIPT_PREFIX, Priority::Load).await?.len()
@@ -102,8 +138,7 @@ impl ScriptBucket {
 
     /// Deletes every script. Then it replaces the generation object with `nonce`, and returns its ETag.
     pub async fn delete_scripts(&self, nonce: u64) -> Result<ETag, StoreError> {
-        let digests = self.store.list_confirmed(SCRIPT_PREFIX, Priority::Load, parse_object_name);
-        let mut keys = Vec::from_iter(digests.await?.iter().map(get_object_key));
+        let mut keys = Vec::from_iter(self.list_keys(SCRIPT_PREFIX).await?);
         for _ in 0..MAX_ATTEMPT_COUNT {
             let deleted_keys = self.store.delete(&keys).await?;
             keys.retain(|key| !deleted_keys.contains(key));

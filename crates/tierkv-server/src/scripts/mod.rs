@@ -125,7 +125,7 @@ impl Scripts {
     /// Stores `text` durably. It asks the bucket even for a cached script, which may have been flushed.
     pub async fn load_script(self: &Arc<Self>, text: Bytes) -> Result<ScriptDigest, LoadError> {
         let (digest, flush_count) = (compute_digest(&text), self.prepare_caching().await?);
-        self.bucket.write_script(&digest, &text).await?;
+        self.bucket.write_script(&digest, &text, self.engine.get_features()).await?;
         self.cache_loaded_text(digest, &text, flush_count);
         Ok(digest)
     }
