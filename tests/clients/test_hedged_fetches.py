@@ -2,12 +2,15 @@
 
 import asyncio
 import itertools
+import os
 import signal
+import ssl
 from collections import Counter
 from collections.abc import AsyncIterator, Iterable, Sequence
 from contextlib import AsyncExitStack, asynccontextmanager, closing, suppress
 from pathlib import Path
 from typing import Any
+from unittest.mock import Mock
 
 import pytest
 import redis
@@ -32,6 +35,8 @@ class MockBalancer:
         self.delays: dict[str, float] = {}
         # These nodes close the connection in place of that reply.
         self.crashing_node_ids: set[str] = set()
+        # These nodes answer each write with UNAVAILABLE.
+        self.isolated_node_ids: set[str] = set()
         self.tasks: list[asyncio.Task[None]] = []
         self._node_ids = itertools.cycle(node_ids)
         self._cluster_id = cluster_id
@@ -55,6 +60,9 @@ class MockBalancer:
                     if node_id in self.crashing_node_ids:
                         return
                     await asyncio.sleep(self.delays.get(node_id, 0))
+                if lines[1] == b"ONCE" and node_id in self.isolated_node_ids:
+                    writer.write(b"-UNAVAILABLE this node reached no owner\r\n")
+                    continue
                 reply = {b"INFO": info, b"GET": node_id}.get(lines[1], "OK")
                 writer.write(f"${len(reply)}\r\n{reply}\r\n".encode())
 
@@ -123,6 +131,45 @@ async def test_a_single_node_gets_no_hedges_and_few_connections() -> None:
                 assert await client.fetch(COMMANDS, timeout=5) == [b"a"] * 3
     assert balancer.fetch_counts == {"a": 30}
     assert balancer.connection_count <= 15
+
+
+async def test_hedging_resumes_after_many_connections_have_reached_one_node() -> None:
+    async with (
+        run_balancer("a" * 12 + "b") as balancer,
+        tierkv.AsyncClient(balancer.url, hedge_delay=1) as client,
+    ):
+        await fetch_with_each([client] * 12, timeout=5)
+        assert balancer.connection_count == 12
+        balancer.delays["a"] = 60
+        assert await client.fetch(COMMANDS, timeout=5) == [b"b"] * 3
+
+
+async def test_writes_leave_a_node_that_reaches_no_owner() -> None:
+    async with run_balancer("ab") as balancer:
+        balancer.isolated_node_ids.add("a")
+        async with tierkv.AsyncClient(balancer.url, retry_timeout=2) as client:
+            assert await client.write(("SET", "key", "value")) == b"OK"
+
+
+async def test_connections_share_one_tls_context(monkeypatch: pytest.MonkeyPatch) -> None:
+    create_context = Mock(wraps=ssl.create_default_context)
+    monkeypatch.setattr(ssl, "create_default_context", create_context)
+    async with run_balancer("a") as balancer:
+        url = balancer.url.replace("redis:", "rediss:")
+        async with tierkv.AsyncClient(url) as client:
+            await fetch_with_each([client] * 10, timeout=1)
+    assert balancer.connection_count >= 10 and create_context.call_count == 1
+
+
+async def test_a_forked_process_cannot_use_inherited_connections(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    async with run_balancer("a") as balancer, tierkv.AsyncClient(balancer.url) as client:
+        assert await client.fetch(COMMANDS, timeout=5) == [b"a"] * 3
+        with monkeypatch.context() as child:
+            child.setattr(os, "getpid", lambda: 0)
+            replies = await client.fetch(COMMANDS, timeout=5)
+    assert list(map(type, replies)) == [RuntimeError] * 3
 
 
 async def test_a_hedge_never_reads_another_cluster() -> None:

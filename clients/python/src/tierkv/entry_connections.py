@@ -1,6 +1,7 @@
 """A pool of asyncio connections that knows the entry node of each one."""
 
 import asyncio
+import os
 import re
 import time
 from collections import Counter
@@ -10,7 +11,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from redis.asyncio import ConnectionPool
-from redis.asyncio.connection import AbstractConnection
+from redis.asyncio.connection import AbstractConnection, RedisSSLContext, SSLConnection
 from redis.exceptions import MaxConnectionsError, RedisError, ResponseError
 
 from tierkv.errors import HandshakeError, is_write_result
@@ -19,6 +20,10 @@ from tierkv.errors import HandshakeError, is_write_result
 _URL_RETRY_INTERVAL = 1.0
 # If this many consecutive connections reach one node, no other node is assumed to be reachable.
 _MAX_SAME_NODE_COUNT = 12
+# A balancer's choice changes, so a hedge still opens one for each such time of a stall, in seconds.
+_OTHER_NODE_RETRY_INTERVAL = 0.5
+# Loading the certificates blocks the event loop for about 30 ms, but they can be renewed.
+_TLS_CONTEXT_LIFETIME = 60.0
 
 
 class NoOtherNodeError(Exception):
@@ -59,22 +64,33 @@ class EntryConnections:
         self._max_connections = max_connections
         self._idle: list[EntryConnection] = []
         self._busy: set[EntryConnection] = set()
-        self._stalled: set[EntryConnection] = set()
+        # The time at which each stall began.
+        self._stalled: dict[EntryConnection, float] = {}
         self._url_use_counts: Counter[int] = Counter()
         self._url_retry_times = [0.0] * len(urls)
         self._cluster_id: str | None = None
         self._last_node_id: str | None = None
         self._same_node_count = 0
+        self._last_creation_time = 0.0
+        # The TLS context of each URL index, and its expiry time.
+        self._tls_contexts: dict[int, tuple[RedisSSLContext, float]] = {}
+        # The process that opened the first connection.
+        self._process_id: int | None = None
         self.packer = self._factories[0].make_connection()
 
     def acquire_connection(self, *, is_hedge: bool) -> EntryConnection:
         """Return a connection for `prepare_connection`. A hedge gets none to a stalled node."""
+        if self._process_id not in (None, os.getpid()):
+            # Both processes would read each other's replies.
+            raise RuntimeError(
+                "this AsyncClient was used before a fork; create one in each process"
+            )
         stalled_node_ids = self._list_stalled_node_ids()
         candidates = (idle for idle in reversed(self._idle) if idle.node_id not in stalled_node_ids)
         connection = next(candidates, self._idle[-1] if self._idle and not is_hedge else None)
         if connection:
             self._idle.remove(connection)
-        elif is_hedge and self._same_node_count >= _MAX_SAME_NODE_COUNT:
+        elif is_hedge and not self._may_reach_other_node():
             raise NoOtherNodeError
         else:
             connection = self._create_connection()
@@ -94,7 +110,7 @@ class EntryConnections:
 
     def mark_stalled(self, connection: EntryConnection) -> None:
         """Avoid the node of `connection` until it is released or discarded."""
-        self._stalled.add(connection)
+        self._stalled.setdefault(connection, time.monotonic())
 
     def release_connection(self, connection: EntryConnection) -> None:
         self._remove_busy_connection(connection)
@@ -109,6 +125,13 @@ class EntryConnections:
         for closed in (connection, *discarded):
             await closed.redis.disconnect(nowait=True)
 
+    async def discard_idle_connections(self) -> None:
+        """Make the next pipeline use another URL, or another choice of the load balancer."""
+        while self._idle:
+            connection = self._idle.pop()
+            self._busy.add(connection)
+            await self.discard_connection(connection)
+
     async def close(self) -> None:
         async def disconnect_entry(entry: EntryConnection) -> None:
             # A node that does not answer the TLS shutdown changes the outcome of no request.
@@ -119,10 +142,23 @@ class EntryConnections:
 
     def _remove_busy_connection(self, connection: EntryConnection) -> None:
         self._busy.remove(connection)
-        self._stalled.discard(connection)
+        self._stalled.pop(connection, None)
 
     def _list_stalled_node_ids(self, excluded: EntryConnection | None = None) -> set[str | None]:
         return {connection.node_id for connection in self._stalled if connection is not excluded}
+
+    def _may_reach_other_node(self) -> bool:
+        now = time.monotonic()
+        wait_start_time = max(min(self._stalled.values(), default=now), self._last_creation_time)
+        is_due = now >= wait_start_time + _OTHER_NODE_RETRY_INTERVAL
+        return is_due or self._same_node_count < _MAX_SAME_NODE_COUNT
+
+    def _share_tls_context(self, connection: SSLConnection, url_index: int) -> None:
+        shared = self._tls_contexts.get(url_index)
+        if shared is None or time.monotonic() >= shared[1]:
+            shared = connection.ssl_context, time.monotonic() + _TLS_CONTEXT_LIFETIME
+            self._tls_contexts[url_index] = shared
+        connection.ssl_context = shared[0]
 
     def _select_url_index(self) -> int:
         now, stalled_indexes = time.monotonic(), {entry.url_index for entry in self._stalled}
@@ -139,6 +175,10 @@ class EntryConnections:
         url_index = self._select_url_index()
         self._url_use_counts[url_index] += 1
         entry = EntryConnection(self._factories[url_index].make_connection(), url_index)
+        if isinstance(entry.redis, SSLConnection):
+            self._share_tls_context(entry.redis, url_index)
+        self._process_id = os.getpid()
+        self._last_creation_time = time.monotonic()
 
         async def identify_node(connection: AbstractConnection) -> None:
             self._record_node(entry, await _initialize_connection(connection))

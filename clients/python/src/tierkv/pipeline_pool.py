@@ -70,6 +70,10 @@ class PipelinePool:
         if route.connection:
             self._connections.mark_stalled(route.connection)
 
+    async def leave_node(self) -> None:
+        """Close the idle connections, because their node answers but cannot serve."""
+        await self._connections.discard_idle_connections()
+
     async def close(self) -> None:
         await self._connections.close()
 

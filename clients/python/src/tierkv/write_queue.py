@@ -25,6 +25,7 @@ from tierkv.errors import (
     WriterFailedError,
     convert_applied_elements,
     get_outcome_error,
+    has_error_code,
     is_transient,
     is_write_result,
 )
@@ -263,11 +264,13 @@ class WriteQueue:
         await self._pool.collect_replies(request, reply_count, replies)
         remaining_replies = iter(replies)
         failures: dict[_Write, Exception] = {}
+        unserved_count = 0
         for write_count, write in enumerate(batch, 1):
             await yield_if_due(write_count)
             own_replies = list(islice(remaining_replies, write.reply_count))
             result = _find_error(own_replies) or own_replies[-1]
             if isinstance(result, Exception):
+                unserved_count += has_error_code(result, ["UNAVAILABLE", "INDETERMINATE"])
                 if is_transient(result) and self._record_failure(write) < self._retry_timeout:
                     continue
                 is_repeat = write.attempt_count > 1
@@ -283,6 +286,8 @@ class WriteQueue:
             self._finish_write(write, error)
         if failures:
             self._abandon_writes(self._list_dependent_writes(failures))
+        if unserved_count == len(batch):
+            await self._pool.leave_node()
 
     def _list_dependent_writes(self, failed_writes: Iterable[_Write]) -> list[_Write]:
         """Return the writes that must not run before the caller has repeated `failed_writes`."""
