@@ -10,7 +10,9 @@ from tierkv import IndeterminateError, create_request_id
 
 RETRY_TIMEOUT_SECONDS = 30
 # GLIDE raises `RequestError` for its own failures too, so only these replies end the attempts.
-FINAL_REPLY = re.compile(r"\b(ResponseError|WRONGTYPE|INVALIDOBJ|CrossSlot|ERASED|LOSTDELETES)\b")
+FINAL_REPLY = re.compile(
+    r"\b(ResponseError|WRONGTYPE|INVALIDOBJ|CrossSlot|ERASED|LOSTDELETES|APPLIED)\b"
+)
 # A denial depends on the user or the node, so it says nothing about an earlier attempt.
 DENIAL = re.compile(
     r"\b(NOPERM|PermissionDenied)\b"
@@ -36,7 +38,8 @@ def execute_once(
 ) -> object:
     """Run a write whose second element is its key.
 
-    After `IndeterminateError`, repeat the call with that error's `request_id`.
+    After `IndeterminateError`, repeat the call with that error's `request_id`. The error `APPLIED`
+    means that an earlier attempt ran, and that its reply is not kept.
     """
     request_id = request_id or create_request_id()
     deadline = time.monotonic() + RETRY_TIMEOUT_SECONDS

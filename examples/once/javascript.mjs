@@ -9,7 +9,7 @@ const RETRY_TIMEOUT_MS = 30_000;
 const TRANSIENT_REPLY =
   /^(INDETERMINATE|UNAVAILABLE|OOM|TRYAGAIN|MOVED|ERR max number of clients) /;
 // Any other refusal, such as NOAUTH or CORRUPT, says nothing about an earlier attempt.
-const FINAL_REPLY = /^(ERR|WRONGTYPE|INVALIDOBJ|CROSSSLOT|ERASED|LOSTDELETES) /;
+const FINAL_REPLY = /^(ERR|WRONGTYPE|INVALIDOBJ|CROSSSLOT|ERASED|LOSTDELETES|APPLIED) /;
 // Nor do these, which depend on the node.
 const NODE_REFUSAL =
   /^ERR (max number|Protocol error|internal error|unknown command|invalid forwarded|a write of|the direct port)/;
@@ -26,6 +26,9 @@ export class IndeterminateError extends Error {
   }
 }
 
+/** The client cannot send the request as the caller means it, so nothing was sent. */
+export class UnsupportedClientError extends Error {}
+
 /**
  * Like `client.call`, but sends nothing once `signal` is aborted. ioredis queues and resends a
  * command without a time limit and cannot withdraw it, so a PING replaces it.
@@ -35,6 +38,11 @@ export class IndeterminateError extends Error {
  * @param {AbortSignal} signal
  */
 export async function sendWithIoRedis(client, [name, ...rest], signal) {
+  const { options } = client;
+  // ioredis knows no key positions of ONCE, so the write would use other keys than the client.
+  if (options.keyPrefix || ("redisOptions" in options && options.redisOptions?.keyPrefix)) {
+    throw new UnsupportedClientError("use a client without keyPrefix, and pass whole keys");
+  }
   const command = new Command(name, rest, { replyEncoding: "utf8" });
   const encodeRequest = command.toWritable.bind(command);
   command.toWritable = (socket) =>
@@ -44,6 +52,7 @@ export async function sendWithIoRedis(client, [name, ...rest], signal) {
 
 /**
  * Runs a write whose second element is its key. Throws its error reply, or `IndeterminateError`.
+ * The reply `APPLIED` means that an earlier attempt ran, and that its reply is not kept.
  *
  *     ioredis:    executeOnce((request, signal) => sendWithIoRedis(cluster, request, signal), command)
  *     node-redis: executeOnce((request, abortSignal) =>
@@ -73,6 +82,7 @@ export async function executeOnce(
       try {
         return await Promise.race([timeout, sendRequest(request, signal)]);
       } catch (error) {
+        if (error instanceof UnsupportedClientError) throw error;
         const isReply = error instanceof ErrorReply || error instanceof ReplyError;
         const { message } = /** @type {Error} */ (error);
         if (isReply && FINAL_REPLY.test(message) && !NODE_REFUSAL.test(message)) throw error;

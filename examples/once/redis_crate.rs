@@ -9,8 +9,8 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const TRANSIENT_CODES: [&str; 5] = ["INDETERMINATE", "UNAVAILABLE", "OOM", "TRYAGAIN", "MOVED"];
 /// Any other refusal, such as NOAUTH or CORRUPT, says nothing about an earlier attempt.
-const FINAL_CODES: [&str; 6] =
-    ["ERR", "WRONGTYPE", "INVALIDOBJ", "CROSSSLOT", "ERASED", "LOSTDELETES"];
+const FINAL_CODES: [&str; 7] =
+    ["ERR", "WRONGTYPE", "INVALIDOBJ", "CROSSSLOT", "ERASED", "LOSTDELETES", "APPLIED"];
 /// Nor does an `ERR` with one of these prefixes, which depends on the node.
 const NODE_REFUSALS: [&str; 7] = [
     CONNECTION_LIMIT,
@@ -36,7 +36,8 @@ fn is_final(error: &RedisError) -> bool {
 }
 
 /// Runs a write whose second element is its key. `request_id` is a new UUIDv7. After an error of
-/// [`ErrorKind::Client`] the outcome is unknown: repeat the call with the same `request_id`.
+/// [`ErrorKind::Client`] the outcome is unknown: repeat the call with the same `request_id`. The
+/// code `APPLIED` means that an earlier attempt ran, and that its reply is not kept.
 pub async fn execute_once(
     connection: &mut ClusterConnection,
     command: &[String],

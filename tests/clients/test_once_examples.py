@@ -47,6 +47,16 @@ for await (const _ of process.stdin);
 while (!(await sendRequest(["PING"]).catch(() => false)));
 process.exit(0);
 """
+PREFIX_SCRIPT = """
+import { Cluster, Redis } from "ioredis";
+import { executeOnce, sendWithIoRedis } from "../../examples/once/javascript.mjs";
+const options = { keyPrefix: "app:", lazyConnect: true, port: 1 };
+const client = process.argv[1] === "Cluster" ? new Cluster([], options) : new Redis(options);
+client.on("error", () => {});
+const sendRequest = (request, signal) => sendWithIoRedis(client, request, signal);
+console.log((await executeOnce(sendRequest, ["DEL", "key"], "id", 500).catch((error) => error)).message);
+process.exit(0);
+"""
 UNKNOWN_OUTCOME = "the outcome of the write is unknown"
 ONCE_LIBRARIES = ["glide", "ioredis", "node-redis", "redis-crate-async"]
 
@@ -123,6 +133,21 @@ def test_a_refusal_by_one_node_is_no_outcome(node: ScriptedNode, library: str) -
             with pytest.raises(ClientError, match=expected) as error:
                 driver.send("once", ["INCR", "key"])
             assert (UNKNOWN_OUTCOME in str(error.value)) == (expected == UNKNOWN_OUTCOME)
+
+
+@pytest.mark.parametrize("library", ONCE_LIBRARIES)
+def test_the_repeat_of_a_pop_is_resolved(node: ScriptedNode, library: str) -> None:
+    node.replies = ["-INDETERMINATE reason", "-APPLIED this request already ran"]
+    with start_driver(library, [node.port]) as driver, pytest.raises(ClientError) as error:
+        driver.send("once", ["LPOP", "key"])
+    assert "already ran" in str(error.value) and UNKNOWN_OUTCOME not in str(error.value)
+
+
+@pytest.mark.parametrize("client_class", ["Redis", "Cluster"])
+def test_ioredis_with_a_key_prefix_is_refused(client_class: str) -> None:
+    command = ["node", "--input-type=module", "--eval", PREFIX_SCRIPT, client_class]
+    output = subprocess.check_output(command, cwd=Path(__file__).parent, text=True, timeout=25)
+    assert "without keyPrefix" in output
 
 
 @pytest.mark.parametrize("library", ["ioredis", "ioredis/standalone", "node-redis"])
