@@ -6,18 +6,16 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use tierkv_engine::read_unless_absent;
 use tierkv_format::id::{SCRIPT_GENERATION_KEY, SCRIPT_PREFIX};
-use tierkv_lua::{compute_digest, parse_digest};
+use tierkv_lua::{compute_digest, parse_script_name};
 use tierkv_store::{Download, ListedName, Priority, Store};
 
 use super::Backup;
 use super::objects::{delete_objects, read_condition, store_object};
 
 pub(super) async fn list_scripts(store: &Store) -> Result<BTreeSet<String>> {
-    let parse_name = |name: &str| match parse_digest(name.as_bytes()) {
-        Some(digest) if digest == name.as_bytes() => {
-            ListedName::Selected(format!("{SCRIPT_PREFIX}{name}"))
-        }
-        _ => ListedName::Malformed,
+    let parse_name = |name: &str| match parse_script_name(name) {
+        Some(_) => ListedName::Selected(format!("{SCRIPT_PREFIX}{name}")),
+        None => ListedName::Malformed,
     };
     Ok(store.list_confirmed(SCRIPT_PREFIX, Priority::Compaction, parse_name).await?)
 }
@@ -38,7 +36,8 @@ enum StoredScript {
 }
 
 async fn read_script(store: &Store, key: &str) -> Result<StoredScript> {
-    let is_intact = |bytes: &[u8]| key.as_bytes().ends_with(&compute_digest(bytes));
+    let digest = key.strip_prefix(SCRIPT_PREFIX).and_then(parse_script_name);
+    let is_intact = |bytes: &[u8]| Some(compute_digest(bytes)) == digest;
     Ok(match store.get_uploaded_object(key, Priority::Compaction, is_intact).await? {
         Download::Intact(object) if is_intact(&object.bytes) => StoredScript::Intact(object.bytes),
         Download::Intact(_) => StoredScript::DamagedUpload,
