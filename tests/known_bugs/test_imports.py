@@ -84,9 +84,7 @@ def test_import_refuses_joined_files_with_different_headers(
     check_promise(score != "9000", "the limit is stored as the score")
 
 
-def test_migration_accepts_a_resp3_url(
-    deployment: Deployment, has_trigger: bool
-) -> None:
+def test_migration_accepts_a_resp3_url(deployment: Deployment, has_trigger: bool) -> None:
     deployment.create_cluster()
     source, url = start_source(deployment)
     source.run_checked(("HSET", "card", "holder", "name"))
