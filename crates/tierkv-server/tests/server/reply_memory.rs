@@ -56,5 +56,7 @@ async fn request_record_holds_no_large_reply() {
     let mut client = node.connect_to_port(Port::Proxy);
     let script = "local t = {} for i = 1, 3e5 do t[i] = 2^50 end return t".replace(' ', "\t");
     let command = format!("ONCE k id EVAL {script} 1 k");
-    client.check_steps(false, &[(&command, "*[:1125899906842624"), (&command, "-APPLIED")]).await;
+    for expected in ["*[:1125899906842624 ", "-APPLIED"] {
+        assert!(client.call(&command).await.starts_with(expected), "expected {expected}");
+    }
 }

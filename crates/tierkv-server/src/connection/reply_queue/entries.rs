@@ -135,7 +135,12 @@ impl Entries {
     /// Removes the rendered reply that is not queued yet.
     pub fn take_rendered(&mut self) -> Vec<u8> {
         let length = self.get_rendered_length();
-        self.staged.buffer.drain(self.staged.buffer.len() - length..).collect()
+        let reply = self.staged.buffer.drain(self.staged.buffer.len() - length..).collect();
+        // The earlier replies may wait for a commit, and would keep the memory of a refused one.
+        if length > crate::connection::LARGE_REPLY_BYTES {
+            self.staged.buffer.shrink_to_fit();
+        }
+        reply
     }
 
     #[inline]
