@@ -3,7 +3,7 @@
 - ID: K10
 - State: no fix exists
 - Found by: the project's own tests of client libraries
-- Test: `test_a_resent_increment_applies_twice` in `tests/clients/test_client_limits.py`, with the same result on one Valkey
+- Test: `test_a_resent_increment_applies_twice` in `tests/clients/test_client_limits.py`, with the same result on one Valkey; the expected failure in `tests/known_bugs/test_resends.py`
 
 ## Symptom
 

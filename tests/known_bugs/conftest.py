@@ -2,6 +2,7 @@
 
 import ctypes
 import os
+import resource
 import shutil
 import subprocess
 from collections.abc import Iterator
@@ -43,6 +44,8 @@ def deployment(tmp_path: Path) -> Iterator[Deployment]:
         cause = os.strerror(ctypes.get_errno())
         pytest.fail(f"unshare(CLONE_NEWNET) failed: {cause}; use scripts/test-known-bugs")
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
     with Deployment(tmp_path) as deployment:
         yield deployment
     for path in tmp_path.iterdir():

@@ -11,7 +11,7 @@ from typing import Any
 
 from redis.crc import key_slot
 
-from cluster import Cluster
+from cluster import PASSWORD, Cluster
 from connection import Command, Connection, list_errors
 from tools.launcher import (
     BUCKET,
@@ -24,7 +24,7 @@ from tools.launcher import (
     wait_until,
 )
 
-MAX_NODE_COUNT = 8
+MAX_NODE_COUNT = 10
 MIB = 1 << 20
 
 
@@ -64,6 +64,15 @@ class Deployment(Cluster):
     ) -> None:
         for index in indexes:
             self.node_settings[index].update(settings)
+
+    def write_users(self, settings: str) -> None:
+        """Define the writer `job` with these TOML `settings`, and `default` as an admin."""
+        self.password, path = PASSWORD, self.directory / "users.toml"
+        path.write_text(
+            f'[users.default]\nrole = "admin"\npasswords = ["{PASSWORD}"]\n'
+            f'[users.job]\nrole = "write"\npasswords = ["{PASSWORD}"]\n{settings}\n'
+        )
+        self.configure_nodes(users_file=path)
 
     def create_cluster(
         self,
@@ -153,6 +162,14 @@ class Deployment(Cluster):
             for each in self.list_namespaces(index)
         ]
 
+    def wait_for_replicas(self) -> None:
+        def has_replicas() -> bool:
+            namespaces = [each for index in self.nodes for each in self.list_namespaces(index)]
+            reasons = [each["unprotected_reason"] for each in namespaces]
+            return all(not reason or "would stop writes" in reason for reason in reasons)
+
+        wait_until(lambda: self.is_converged() and has_replicas(), "a replica of each namespace")
+
     def run_tool(self, *arguments: object) -> subprocess.CompletedProcess[str]:
         """Run `tierkv`. The result's `stdout` includes the standard error."""
         result = subprocess.run(
@@ -192,6 +209,17 @@ class Deployment(Cluster):
 
     def send_object_request(self, method: str, key: str, body: bytes | None = None) -> bytes:
         return send_http(f"{self.endpoint}/{BUCKET}/cluster/{key}", method, body)
+
+    def read_data_objects(self) -> dict[str, bytes]:
+        """Copy the bucket of an idle cluster, without the registrations."""
+        keys = (key for key in self.list_objects() if not key.startswith("nodes/"))
+        return {key: self.send_object_request("GET", key) for key in keys}
+
+    def restore_data_objects(self, objects: Mapping[str, bytes]) -> None:
+        for key in self.read_data_objects():
+            self.send_object_request("DELETE", key)
+        for key, content in objects.items():
+            self.send_object_request("PUT", key, content)
 
     def delete_cache(self, index: int) -> None:
         shutil.rmtree(self.directory / f"node-{index}")

@@ -16,19 +16,12 @@ def roll_back_deletes(deployment: Deployment, node_count: int) -> list[str]:
     keys = deployment.list_tags(range(node_count))
     deployment.retry_commands([("SET", key, "deleted") for key in keys])
     time.sleep(3)
-
-    def list_data_objects() -> list[str]:
-        return [key for key in deployment.list_objects() if not key.startswith("nodes/")]
-
-    copy = {key: deployment.send_object_request("GET", key) for key in list_data_objects()}
+    copy = deployment.read_data_objects()
     deployment.retry_commands([("DEL", key) for key in keys])
     time.sleep(3)
     for index in range(node_count):
         deployment.stop_node(index, signal.SIGTERM)
-    for key in list_data_objects():
-        deployment.send_object_request("DELETE", key)
-    for key, content in copy.items():
-        deployment.send_object_request("PUT", key, content)
+    deployment.restore_data_objects(copy)
     return keys
 
 

@@ -1,0 +1,70 @@
+"""Reads and writes while a store hangs."""
+
+import signal
+import time
+
+import pytest
+
+from connection import Command, ErrorReply
+from deployment import Deployment, check_promise
+
+SCRIPT = "return redis.call('GET', KEYS[1])"
+
+
+def create_cold_row(deployment: Deployment) -> tuple[str, str]:
+    """Return a key of node 1 that only the store has, and one that is cached."""
+    deployment.create_cluster(2, 2, disk_cache=0, standby_interval="0s")
+    [tag] = deployment.list_tags([1])
+    deployment.retry_commands([("SET", f"{tag}{index}", "x" * 20_000) for index in range(200)])
+    # A drop flushes the memtables.
+    deployment.run_store_tool("drop", "--prefix", "unused:", "--apply")
+    deployment.stop_nodes(signal.SIGKILL)
+    deployment.start_nodes([0, 1])
+    deployment.retry_commands([("SET", f"{tag}counter", 1)])
+    return f"{tag}100", f"{tag}counter"
+
+
+def start_outage_with_queued_write(deployment: Deployment, key: str) -> None:
+    deployment.set_store_faults({"fault": "timeout"})
+    assert deployment.connect().run_command("INCR", key).startswith("INDETERMINATE")
+
+
+def check_cold_read_ends(deployment: Deployment, commands: list[Command], position: int) -> None:
+    connection, start_time = deployment.connect(), time.monotonic()
+    connection.send_commands(commands)
+    replies = [connection.read_reply() for _ in range(position + 1)]
+    seconds = time.monotonic() - start_time
+    assert isinstance(replies[-1], ErrorReply), "the row is not cold"
+    check_promise(seconds < 3, f"the cold read failed after {seconds:.1f} s")
+
+
+@pytest.mark.known_bug("0.3/history-7")
+def test_known_bug_later_read_only_scripts_do_not_delay_a_cold_read(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    cold_key, counter = create_cold_row(deployment)
+    start_outage_with_queued_write(deployment, counter)
+    read: Command = ("EVAL_RO", SCRIPT, 1, counter) if has_trigger else ("GET", counter)
+    check_cold_read_ends(deployment, [("GET", cold_key), *[read, ("GET", counter)] * 3], 0)
+
+
+@pytest.mark.known_bug("0.3/history-8")
+def test_known_bug_read_only_script_reads_a_cached_key_with_a_queued_write(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    connection = deployment.create_cluster()
+    deployment.retry_commands([("SET", "counter", 1)])
+    start_outage_with_queued_write(deployment, "counter" if has_trigger else "other")
+    reply = connection.run_command("EVAL_RO", SCRIPT, 1, "counter")
+    check_promise(reply == "1", f"the script got: {reply}")
+
+
+@pytest.mark.known_bug("0.3/history-9")
+def test_known_bug_fetches_of_one_script_do_not_delay_a_cold_read(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    cold_key, counter = create_cold_row(deployment)
+    [digest] = deployment.retry_commands([("SCRIPT", "LOAD", SCRIPT)], 1)
+    deployment.set_store_faults({"fault": "timeout"})
+    read: Command = ("EVALSHA_RO", digest, 1, counter) if has_trigger else ("GET", counter)
+    check_cold_read_ends(deployment, [*[read] * 5, ("GET", cold_key)], 5)

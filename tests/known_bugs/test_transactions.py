@@ -1,0 +1,140 @@
+"""Transactions and watches of stock clients."""
+
+import itertools
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
+
+import pytest
+import redis
+
+from closing_proxy import ClosingProxy
+from deployment import Deployment, check_promise
+from tools.launcher import HOST
+
+
+def create_cluster_client(
+    deployment: Deployment, port: int, name: str | None, node_count: int = 1
+) -> redis.RedisCluster:
+    """Start a cluster whose slot map names `port`, with the keys `{a}card` and `{a}version`."""
+    deployment.advertise_shard_port(port)
+    deployment.create_cluster(node_count)
+    deployment.retry_commands([("MSET", "{a}card", "deleted", "{a}version", 1)])
+    client = redis.RedisCluster(HOST, port, socket_timeout=30, client_name=name)
+    return deployment.enter_context(closing(client))
+
+
+def check_watch_holds(deployment: Deployment, pipeline: redis.cluster.ClusterPipeline) -> None:
+    pipeline.set("{a}card", "deleted")
+    with suppress(redis.RedisError):
+        pipeline.execute()
+    [value] = deployment.retry_commands([("GET", "{a}card")])
+    check_promise(value is None, "the transaction restored the deleted key")
+
+
+@pytest.mark.known_bug("0.3/connectors-3")
+def test_known_bug_resent_transaction_does_not_commit_after_its_abort(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    proxy = deployment.enter_context(ClosingProxy(deployment.shard_ports[0]))
+    pipeline = create_cluster_client(deployment, proxy.port, None).pipeline(transaction=True)
+    pipeline.watch("{a}card")
+    deployment.retry_commands([("DEL", "{a}card")])
+    if has_trigger:
+        proxy.drop_reply(b"EXEC", b"*-1")
+    pipeline.multi()
+    check_watch_holds(deployment, pipeline)
+
+
+@pytest.mark.known_bug("0.3/connectors-3")
+def test_known_bug_lost_watch_refuses_a_transaction_of_other_keys(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    proxy = deployment.enter_context(ClosingProxy(deployment.shard_ports[0]))
+    pipeline = create_cluster_client(deployment, proxy.port, None).pipeline(transaction=True)
+    pipeline.watch("{a}version")
+    deployment.retry_commands([("DEL", "{a}card", "{a}version")])
+    proxy.drop_request(b"EXEC")
+    pipeline.multi()
+    if not has_trigger:
+        pipeline.incr("{a}version")
+    check_watch_holds(deployment, pipeline)
+
+
+@pytest.mark.known_bug("0.3/connectors-3")
+def test_known_bug_second_watch_of_a_declared_client_does_not_hide_a_lost_one(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    proxy = deployment.enter_context(ClosingProxy(deployment.shard_ports[0]))
+    client = create_cluster_client(deployment, proxy.port, "tierkv-watch" if has_trigger else None)
+    pipeline = client.pipeline(transaction=True)
+    pipeline.watch("{a}card")
+    deployment.retry_commands([("DEL", "{a}card")])
+    proxy.drop_request(b"WATCH")
+    with suppress(redis.RedisError):
+        pipeline.watch("{a}version")
+        pipeline.multi()
+        check_watch_holds(deployment, pipeline)
+
+
+@pytest.mark.known_bug("0.3/connectors-2")
+def test_known_bug_each_lost_watch_of_one_key_refuses_its_transaction(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    """A thread's resend takes the pooled connection on which another thread was refused."""
+    deployment.configure_nodes([1], entry_only="true")
+    name = None if has_trigger else "tierkv-watch"
+    client = create_cluster_client(deployment, deployment.shard_ports[1], name, node_count=2)
+
+    def commit_transaction(index: int, pipeline: redis.cluster.ClusterPipeline) -> None:
+        time.sleep(0.005 * index)
+        pipeline.multi()
+        check_watch_holds(deployment, pipeline)
+
+    for _ in range(10):
+        pipelines = [client.pipeline(transaction=True) for _ in range(24)]
+        deployment.retry_commands([("SET", "{a}card", "deleted")])
+        for pipeline in pipelines:
+            pipeline.watch("{a}card")
+        deployment.retry_commands([("DEL", "{a}card")])
+        deployment.replace_process(1, signal.SIGTERM)
+        with ThreadPoolExecutor(len(pipelines)) as executor:
+            list(executor.map(commit_transaction, itertools.count(), pipelines))
+
+
+@pytest.mark.known_bug("0.3/N3")
+def test_known_bug_undeclared_watch_outlasts_a_restart_of_all_nodes(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    name = None if has_trigger else "tierkv-watch"
+    pipeline = create_cluster_client(deployment, deployment.shard_ports[0], name).pipeline(
+        transaction=True
+    )
+    pipeline.watch("{a}card")
+    deployment.retry_commands([("DEL", "{a}card")])
+    deployment.stop_nodes()
+    deployment.start_nodes()
+    pipeline.multi()
+    check_watch_holds(deployment, pipeline)
+
+
+@pytest.mark.known_bug("0.3/N5")
+def test_known_bug_committed_transaction_of_a_declared_client_is_not_reported_as_refused(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    proxy = deployment.enter_context(ClosingProxy(deployment.shard_ports[0]))
+    pipeline = create_cluster_client(deployment, proxy.port, "tierkv-watch").pipeline(
+        transaction=True
+    )
+    pipeline.watch("{a}version")
+    if has_trigger:
+        proxy.drop_reply(b"EXEC")
+    pipeline.multi()
+    pipeline.incr("{a}version")
+    try:
+        result = str(pipeline.execute())
+    except redis.RedisError as error:
+        result = str(error)
+    assert deployment.retry_commands([("GET", "{a}version")]) == ["2"]
+    check_promise("NOWATCH" not in result, f"the committed transaction ended with: {result}")

@@ -1,0 +1,85 @@
+"""Roles, prefixes and rate limits."""
+
+import signal
+import time
+
+import pytest
+
+import tierkv
+from connection import Connection
+from deployment import Deployment, check_promise, holds_within
+from tools.launcher import wait_until
+
+
+@pytest.mark.known_bug("0.3/clients-5")
+def test_known_bug_script_can_be_replayed_after_its_user_gains_a_prefix(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    deployment.write_users('read_prefixes = ["card:"]')
+    deployment.create_cluster()
+    script = ("EVAL", "return redis.call('INCR', KEYS[1])", 1, "card:1")
+    request = ("ONCE", "card:1", tierkv.create_request_id(), *script)
+    wait_until(lambda: deployment.connect(user="job").run_command(*request) == 1, "the script")
+    if has_trigger:
+        deployment.write_users('read_prefixes = ["card:", "device:"]')
+        deployment.nodes[0].send_signal(signal.SIGHUP)
+        wait_until(
+            lambda: deployment.connect(user="job").run_command("GET", "device:1") is None,
+            "the reload of the users",
+        )
+    reply = deployment.connect(user="job").run_command(*request)
+    check_promise(reply == 1, f"the replay got: {reply}")
+
+
+@pytest.mark.known_bug("0.3/restore-check-6")
+def test_known_bug_writer_cannot_import_a_key_whose_erase_a_repair_has_dropped(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    deployment.write_users("allow_erase = false")
+    deployment.create_cluster(namespace_count=1, commit_mode="sequential")
+    deployment.retry_commands([("SET", "card", "erased")])
+    earlier_keys = set(deployment.list_objects("/log/"))
+    deployment.retry_commands([("ERASE", "card")])
+    lost_keys = set(deployment.list_objects("/log/")) - earlier_keys
+    deployment.retry_commands([("SET", "later", 1)])
+    deployment.stop_nodes(signal.SIGKILL)
+    for key in lost_keys if has_trigger else []:
+        deployment.send_object_request("DELETE", key)
+    deployment.run_store_tool("repair", "--drop-damaged", "--namespace", 0, "--apply")
+    deployment.start_nodes()
+    writer = deployment.connect(user="job")
+    assert writer.run_command("SET", "card", "erased") != "OK"
+
+    def import_key() -> bool:
+        writer.run_command(
+            "IMPORT", "card", time.time_ns() // 10**6, "ACCEPTLOST", "STRING", "erased"
+        )
+        return deployment.try_commands([("GET", "card")]) == ["erased"]
+
+    check_promise(not holds_within(import_key, 10), "the role write restored the erased key")
+
+
+@pytest.mark.known_bug("0.3/N18")
+def test_known_bug_delete_needs_allow_erase_while_an_erase_prefix_is_added(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    deployment.enable_firewall()
+    deployment.write_users("allow_erase = false")
+    deployment.configure_nodes([1], entry_only="true")
+    admin = deployment.create_cluster(2)
+    if has_trigger:
+        # Node 1 keeps the former setting.
+        deployment.drop_packets([1], [deployment.store_port])
+    flags = [*deployment.store_flags, "--erase-prefixes", "card:"]
+    deployment.spawn("configure", [deployment.binary, "configure", *flags])
+
+    def is_erased_by_delete(connection: Connection, key: str) -> bool:
+        connection.run_command("DEL", key)
+        return bool(admin.run_command("SET", key, 1).startswith("ERASED"))
+
+    wait_until(lambda: is_erased_by_delete(admin, "card:1"), "the new prefix on node 0")
+    if not has_trigger:
+        time.sleep(3)
+    writer = deployment.connect(1, "job")
+    is_erased = holds_within(lambda: is_erased_by_delete(writer, "card:2"), 10)
+    check_promise(not is_erased, "the delete erased without allow_erase")

@@ -1,0 +1,50 @@
+"""The limits on scripts and transactions must refuse long work, and only that."""
+
+import pytest
+
+from connection import ErrorReply
+from deployment import Deployment, check_promise
+
+# Several times the limit of a script, because a debug build is slower.
+
+
+@pytest.mark.known_bug("0.3/values-6", "0.3/outside-4")
+def test_known_bug_script_can_use_one_random_undeclared_key(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    connection = deployment.create_cluster(write_timeout="30s")
+    add, pop = ("SADD", "SPOP") if has_trigger else ("RPUSH", "LPOP")
+    connection.run_checked((add, "{jobs}ids", *range(20_000)))
+    script = f"return redis.call('EXISTS', '{{jobs}}' .. redis.call('{pop}', KEYS[1]))"
+    replies = [connection.run_command("EVAL", script, 1, "{jobs}ids") for _ in range(20)]
+    check_promise(set(replies) == {0}, f"the replies are {set(replies)}")
+
+
+@pytest.mark.known_bug("0.3/values-7")
+def test_known_bug_script_can_sum_forty_undeclared_keys(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    connection = deployment.create_cluster()
+    keys = [f"{{card}}amount:{index}" for index in range(40 if has_trigger else 20)]
+    deployment.retry_commands([("SADD", "{card}index", *keys), *[("SET", key, 1) for key in keys]])
+    script = """local sum = 0
+        for _, key in ipairs(redis.call('SMEMBERS', KEYS[1])) do sum = sum + redis.call('GET', key) end
+        return sum"""
+    reply = connection.run_command("EVAL", script, 1, "{card}index")
+    check_promise(reply == len(keys), f"the reply is: {reply}")
+
+
+@pytest.mark.known_bug("0.3/outside-5")
+def test_known_bug_transaction_that_succeeded_can_be_repeated(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    connection = deployment.create_cluster(write_timeout="30s")
+    deployment.retry_commands([("SETBIT", "seen", 9_600_000, 1)])
+
+    def set_bits(first_offset: int) -> object:
+        offsets = range(first_offset, 7_000_000, 1000)
+        return connection.run_transaction([("SETBIT", "seen", offset, 1) for offset in offsets])
+
+    assert not isinstance(set_bits(0), ErrorReply)
+    reply = set_bits(0 if has_trigger else 1)
+    check_promise(not isinstance(reply, ErrorReply), f"EXEC got: {reply}")
