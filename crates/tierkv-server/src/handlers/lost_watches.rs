@@ -114,6 +114,12 @@ impl Session {
         Ok(flow)
     }
 
+    pub(crate) fn has_transaction_state(&self) -> bool {
+        self.transaction.is_some()
+            || self.watch_guard.is_watch_refused
+            || self.get_watched_bytes() > 0
+    }
+
     fn get_watched_bytes(&self) -> usize {
         let remote_watch = self.proxy.as_ref().and_then(|proxy| proxy.watch.as_ref());
         remote_watch.map_or(self.watched_keys.size_bytes, |watch| watch.size_bytes)

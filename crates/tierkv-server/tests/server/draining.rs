@@ -107,3 +107,22 @@ async fn restart_of_a_peer_closes_no_connection() {
         assert_eq!(client.call("PING").await, "+PONG");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn drain_waits_for_an_open_transaction_or_watch_for_a_bounded_time() {
+    let config = ServerConfig::default();
+    let node = start_single_node(config.clone()).await;
+    let [mut client, mut watcher, mut idle] = [(); 3].map(|()| node.connect_to_port(Port::Proxy));
+    client.check_pipeline(&[("MULTI", "+OK"), ("DECR {a}1", "+QUEUED")]).await;
+    assert_eq!(watcher.call("WATCH key").await, "+OK");
+    assert_eq!(idle.call("MULTI").await, "+OK");
+    let (server, start_time) = (node.server.clone(), Instant::now());
+    tokio::spawn(async move { server.drain().await });
+    sleep(config.drain_timeout + Duration::from_millis(500)).await;
+    client.check_pipeline(&[("INCR {a}2", "+QUEUED"), ("EXEC", "*[:-1 :1]")]).await;
+    watcher.check_pipeline(&[("MULTI", "+OK"), ("INCR key", "+QUEUED"), ("EXEC", "*[:1]")]).await;
+    for connection in [&mut client, &mut watcher, &mut idle] {
+        assert_eq!(connection.receive().await, CLOSED);
+    }
+    assert!(start_time.elapsed() <= config.drain_timeout + 2 * config.write_timeout.get());
+}

@@ -430,6 +430,8 @@ impl<T: Transport> Connection<T> {
         }
         let deadline =
             *self.timers.drain_deadline.get_or_insert(schedule.now + server.config.drain_timeout);
+        // After a reconnect, a client would send the rest of its transaction without `MULTI` or its watch.
+        let has_transaction = self.session.has_transaction_state();
         let is_idle = self.reader.get_length() == 0 && self.session.replies.is_empty();
         let idle_time = match schedule.check_deadline(deadline) {
             _ if self.timers.has_pipeline_write => CLOSE_PIPELINE_GAP,
@@ -437,7 +439,7 @@ impl<T: Transport> Connection<T> {
             true => Duration::ZERO,
         };
         // A client repeats the applied writes of a pipeline that is interrupted.
-        let interruption_time = match self.session.write_gate.has_had_write() {
+        let interruption_time = match self.session.write_gate.has_had_write() || has_transaction {
             true => deadline + server.config.write_timeout.get(),
             false => deadline,
         };
@@ -445,6 +447,7 @@ impl<T: Transport> Connection<T> {
         self.session.is_closing = (self.runner.get_stall() == Stall::Input
             && schedule.check_deadline(interruption_time))
             || (is_idle
+                && !has_transaction
                 && schedule.check_deadline(self.runner.get_last_command_time() + idle_time));
         if self.session.is_closing && is_idle {
             self.session.write_migration_notice(&mut self.output.get_queue().buffer);
