@@ -29,7 +29,7 @@ const SECOND_WATCH_ERROR: &str = "ERR a reconnect would lose the earlier WATCH o
 
 #[derive(Default)]
 pub(super) struct WatchGuard {
-    library: Library,
+    pub library: Library,
     /// The library resends a transaction without its watch, but may watch undeclared.
     resends_transactions: bool,
     has_declared_name: bool,

@@ -284,3 +284,35 @@ async fn glide_write_succeeds_at_a_node_that_regains_its_slot_at_once() {
     connect_as(&restarted, "GlideJS").await.check_pipeline(&[(&write, "-MOVED")]).await;
     connect_as(&interim, "GlideJS").await.check_pipeline(&[(&write, "+OK")]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn once_has_an_element_only_for_the_libraries_that_need_one() {
+    let [entry, owner] = Deployment::default().start_nodes().await;
+    let cases = [
+        ("GlidePy", "plain", "*[+OK :1]"),
+        ("GlidePy", "tierkv-watch", "*[+OK :1]"),
+        ("redis-py", "tierkv-watch", "*[+OK :1]"),
+        ("redis-py", "plain", "*[:1]"),
+        ("ioredis", "tierkv-watch", "*[:1]"),
+    ];
+    let paths = [(&owner, Port::Cluster), (&owner, Port::Proxy), (&entry, Port::Proxy)];
+    for (path_index, (node, port)) in paths.into_iter().enumerate() {
+        for (index, (library, name, expected)) in cases.into_iter().enumerate() {
+            let key = format!("{}{path_index}-{index}", owner.find_owned_key());
+            let transaction =
+                ["MULTI", &format!("ONCE {key} id{key}"), &format!("INCR {key}"), "EXEC"];
+            let mut client = node.connect_to_port(port);
+            client.call(&format!("CLIENT SETINFO LIB-NAME {library}")).await;
+            client.call(&format!("CLIENT SETNAME {name}")).await;
+            if name != "plain" {
+                assert_eq!(client.call(&format!("WATCH {key}")).await, "+OK");
+            }
+            for _ in 0..2 {
+                let replies = client.run_pipeline(&transaction).await;
+                assert_eq!(replies[3], expected, "{library}, {name}, {path_index}");
+            }
+            // The record does not depend on the library.
+            assert_eq!(node.connect_to_port(port).run_pipeline(&transaction).await[3], "*[:1]");
+        }
+    }
+}

@@ -32,6 +32,8 @@ pub(crate) struct WriteState {
     /// Present if it was overtaken: the number of checks for a close that had finished by then.
     pub awaited_check_number: Option<u16>,
     pub is_expiry: bool,
+    /// It is a transaction whose client expects an element for its `ONCE`.
+    pub needs_once_element: bool,
     /// That of the connection's previous write, if this one directly follows it on the same key.
     pub inherited: Option<AdmissionResult>,
 }

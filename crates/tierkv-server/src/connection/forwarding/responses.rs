@@ -15,6 +15,7 @@ use super::lost_writes::wait_until_settled;
 use crate::connection::AdmissionResult;
 use crate::connection::write_gate::{MAX_CONTINUATION_COUNT, get_reply_deadline};
 use crate::failure::{Cause, Failure};
+use crate::handlers::add_once_element;
 use crate::link::{LinkError, LinkEvent, ResponseHeader, decode_outcome};
 use crate::pipeline::{CommandNumber, Outcome, Refusal};
 
@@ -154,6 +155,9 @@ impl Forwarder {
         state: &mut ConnectionState<'_>,
     ) {
         match *self.set_accepted(number, true) {
+            Part { sequence, write: Some(ref write), .. } if write.needs_once_element => {
+                state.replies.finish_forwarded(sequence, Ok(add_once_element(&body[range])))
+            }
             Part { sequence, index: None, .. } => {
                 state.replies.receive_reply(sequence, body, body_key, range)
             }

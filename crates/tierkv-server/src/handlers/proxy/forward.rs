@@ -24,12 +24,13 @@ pub(super) struct Forward {
     pub write_target: Option<(Position, WriteKind)>,
     /// With the number of its earlier `WATCH` commands.
     pub watch: Option<(Arc<RemoteWatch>, u32)>,
+    pub needs_once_element: bool,
 }
 
 impl Forward {
     #[inline]
     pub fn new(access: Access) -> Self {
-        Self { access, write_target: None, watch: None }
+        Self { access, write_target: None, watch: None, needs_once_element: false }
     }
 }
 
@@ -160,6 +161,7 @@ impl Session {
                     arrival: batch.arrival,
                     awaited_check_number: None,
                     is_expiry,
+                    needs_once_element: forward.needs_once_element,
                     inherited,
                 })
             }),

@@ -234,8 +234,12 @@ impl Session {
             (false, false) => Access::Write,
         };
         let position = first_write.map(|(position, _)| *position).filter(|_| parts.len() == 1);
-        let forward =
-            Forward { access, write_target: position.zip(script.get_write_kind()), watch };
+        let forward = Forward {
+            access,
+            write_target: position.zip(script.get_write_kind()),
+            watch,
+            needs_once_element: script.needs_once_element,
+        };
         if let ([(slot, encoded)], None, false) =
             (&parts[..], &forward.watch, transaction.is_cross_slot)
         {

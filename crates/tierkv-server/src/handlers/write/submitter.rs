@@ -16,6 +16,7 @@ use crate::connection::{
     WriteGate, WritePermit,
 };
 use crate::failure::Failure;
+use crate::handlers::add_once_element;
 use crate::monitoring::CommandLabel;
 use crate::worker::Worker;
 
@@ -99,7 +100,8 @@ impl Submitter<'_> {
 
     #[inline(never)]
     pub fn submit_script(&mut self, slot: u16, script: Script, permit: Option<WritePermit<'_>>) {
-        let namespace = self.guard.get_namespace();
+        let (namespace, needs_once_element) =
+            (self.guard.get_namespace(), script.needs_once_element);
         let Submission { request, positions, reply, has_undeclared_key } =
             script.into_submission(&self.worker.server, namespace, slot, self.protocol);
         let size_bytes = request.size_bytes;
@@ -114,7 +116,7 @@ impl Submitter<'_> {
             }
             self.write_gate.record_submission(permit);
         }
-        self.queue_reply(ticket, &positions, size_bytes, reply);
+        self.queue_reply(ticket, &positions, size_bytes, reply, needs_once_element);
     }
 
     fn queue_reply(
@@ -123,6 +125,7 @@ impl Submitter<'_> {
         positions: &[(Position, bool)],
         size_bytes: usize,
         pending_reply: PendingReply,
+        needs_once_element: bool,
     ) {
         let is_write = positions.iter().any(|(_, is_written)| *is_written);
         let deadline = self.get_deadline(is_write);
@@ -162,7 +165,8 @@ impl Submitter<'_> {
                 None => wait_for_ticket(ticket, deadline, is_write).await?,
             };
             let reply = finish_write(&worker, &guard, result, deadline).await?;
-            Ok(pending_reply.finish_reply(reply))
+            let reply = pending_reply.finish_reply(reply);
+            Ok(if needs_once_element { add_once_element(&reply) } else { reply })
         };
         self.replies.push_loading_operation(label, condition, cost, async move {
             let _ = timeout_at(deadline, ticket.wait_until_evaluated()).await;
