@@ -32,7 +32,7 @@ A `DEL` under `erase_prefixes` is judged by the entry node's copy of that settin
 One atomic time for each user is the token bucket. A connection takes 10 ms of tokens, and returns the rest after its batch; if it kept them, a thousand idle connections would exhaust the burst.
 
 **Wrong guess: every command can wait for its token.** That version was built first. A write that has not started within `write_timeout` is refused (A3), so any pipeline of over 3 s of writes failed, and a wait could separate an `HSET` from its `EXPIRE`.
-Now a connection that writes borrows up to 10 s of tokens, and its output waits. Holding the replies in their queue instead would hold namespace guards, and so delay planned moves for all users.
+So in 0.3.0 a connection that writes borrowed up to 10 s of tokens, and its output waited. [That made clients resend](bugs/rate-limit-delays-replies.md), and was replaced. Holding the replies in their queue instead would hold namespace guards, and so delay planned moves for all users.
 Sending all output after each delay let a pipeline finish early, and extending the delay would starve a multiplexed client. So each delay ends by sending all but one byte.
 
 ## Audit log

@@ -75,15 +75,14 @@ impl Output {
         std::mem::take(self).has_unsent_bytes()
     }
 
-    /// Writes once, without the last `delayed_bytes`, and returns whether `transport` took any bytes.
+    /// Writes once, without the bytes that are kept back, and returns whether `transport` took any bytes.
     #[inline]
     pub fn send_bytes(
         &mut self,
         context: &mut Context<'_>,
         transport: &mut impl Transport,
-        delayed_bytes: usize,
     ) -> io::Result<bool> {
-        let delayed_bytes = delayed_bytes.max(self.get_probe_bytes());
+        let delayed_bytes = self.get_probe_bytes();
         let has_progress = self.queue.get_length() > delayed_bytes
             && self.poll_write(context, transport, delayed_bytes)?.is_ready();
         self.needs_flush |= has_progress;

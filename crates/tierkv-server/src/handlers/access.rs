@@ -7,9 +7,9 @@ use std::sync::Arc;
 use tierkv_commands::{Arguments, Command, CommandId, CommandKind, Role, WriteKind};
 
 use super::{HandlerResult, Refusal, Session, get_keyword, import, refuse_subcommand};
-use crate::connection::{ReplyQueue, Request};
+use crate::connection::{ReplyQueue, Request, find_write_kind};
 use crate::security::{
-    AuditEvent, AuditLog, Denial, KeyDigest, KeyRights, PendingEvent, Urgency, User, UserRole,
+    AuditEvent, AuditLog, Denial, KeyDigest, KeyRights, PendingEvent, User, UserRole,
     list_erased_keys,
 };
 
@@ -134,20 +134,10 @@ impl Session {
     /// Returns false if `request` must wait for its user's `max_commands_per_second`.
     #[inline(never)]
     pub(super) fn try_acquire_tokens(&mut self, request: &Request<'_>) -> bool {
-        let command = request.command;
-        let urgency = if command.get_write_kind() == Some(WriteKind::Expiry) {
-            Urgency::Expiry
-        } else if command.role == Role::Write
-            || command.id == CommandId::Multi
-            || self.write_gate.has_had_write()
-        {
-            Urgency::Write
-        } else {
-            Urgency::Read
-        };
+        let is_expiry = find_write_kind(request.command, request.arguments) == WriteKind::Expiry;
         let (epoch, now) = (self.worker.server.start_time, request.batch.start_time);
         if !self.rate_credit.is_waiting()
-            && self.rate_credit.acquire_tokens(epoch, now, urgency)
+            && self.rate_credit.acquire_tokens(epoch, now, is_expiry)
             && let Some(user) = &self.user
         {
             self.worker.metrics.lock().update_user(user, |counts| counts.delay_count += 1);

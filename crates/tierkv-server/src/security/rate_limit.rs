@@ -1,7 +1,6 @@
 //! `max_commands_per_second`: a token bucket that all connections of one user on a node share.
 //!
-//! A write that waits for `write_timeout` is refused, so a connection that writes borrows its tokens, and
-//! its replies wait instead. See `journal/access-rules.md`.
+//! It delays the start of a command, never a reply. See `journal/bugs/rate-limit-delays-replies.md`.
 
 use std::num::NonZeroU32;
 use std::pin::Pin;
@@ -17,17 +16,10 @@ const BURST_DURATION: Duration = Duration::from_secs(1);
 /// A connection takes the tokens of this long at once, so that threads rarely touch the shared bucket.
 const GRANT_DURATION_NS: u64 = 10_000_000;
 const MAX_GRANT_COUNT: u64 = 128;
-/// A user can borrow the tokens of this long.
-const MAX_DEBT: Duration = Duration::from_secs(10);
-
-/// How much a command may borrow.
-#[derive(Clone, Copy)]
-pub(crate) enum Urgency {
-    Read,
-    Write,
-    /// It gets twice the limit, so that no wait separates it from its write.
-    Expiry,
-}
+/// Behind a longer queue, each connection reserves one token, so that all of them get replies often.
+const MAX_GRANT_DELAY: Duration = Duration::from_millis(500);
+/// This many consecutive expiry commands start without a wait, which could separate them from their write.
+const MAX_BORROWED_COUNT: u32 = 3;
 
 #[derive(Debug)]
 pub(crate) struct RateLimiter {
@@ -45,13 +37,26 @@ impl RateLimiter {
         Self { commands_per_second, token_interval_ns, grant_count, full_time_ns: 0.into() }
     }
 
-    /// Takes a grant at `now`, and returns the delay before it may be used. Grants are served in order.
-    fn reserve_grant(&self, now: Duration) -> Duration {
+    /// Takes a whole grant if the bucket has one at `now`, and otherwise up to `expected_count` tokens. Returns
+    /// their number, and the delay before they may be used. Reservations are served in order.
+    fn reserve_tokens(&self, now: Duration, expected_count: u64) -> (u64, Duration) {
         let now_ns = now.as_nanos() as u64;
-        let add_grant =
-            |time_ns: u64| time_ns.max(now_ns) + self.grant_count * self.token_interval_ns;
-        let old_time_ns = self.full_time_ns.update(Ordering::Relaxed, Ordering::Relaxed, add_grant);
-        Duration::from_nanos(add_grant(old_time_ns) - now_ns).saturating_sub(BURST_DURATION)
+        let add_tokens =
+            |time_ns: u64, count: u64| time_ns.max(now_ns) + count * self.token_interval_ns;
+        let get_delay = |time_ns, count| {
+            Duration::from_nanos(add_tokens(time_ns, count) - now_ns).saturating_sub(BURST_DURATION)
+        };
+        let choose_count = |time_ns| match get_delay(time_ns, self.grant_count) {
+            Duration::ZERO => self.grant_count,
+            delay if delay <= MAX_GRANT_DELAY => expected_count.clamp(1, self.grant_count),
+            _ => 1,
+        };
+        let old_time_ns =
+            self.full_time_ns.update(Ordering::Relaxed, Ordering::Relaxed, |time_ns| {
+                add_tokens(time_ns, choose_count(time_ns))
+            });
+        let count = choose_count(old_time_ns);
+        (count, get_delay(old_time_ns, count))
     }
 
     fn return_tokens(&self, count: u64) {
@@ -59,16 +64,21 @@ impl RateLimiter {
     }
 }
 
+struct TokenWait {
+    start_time: Instant,
+    timer: Pin<Box<Sleep>>,
+}
+
 /// The tokens of one connection. An idle one has none.
 #[derive(Default)]
 pub(crate) struct RateCredit {
     limiter: Option<Arc<RateLimiter>>,
     token_count: u64,
-    /// Ends when the reserved grant may be used.
-    wait: Option<Pin<Box<Sleep>>>,
-    /// When the borrowed tokens are repaid, unless `reply_delay` ends then.
-    repayment_time: Option<Instant>,
-    reply_delay: Option<Pin<Box<Sleep>>>,
+    /// The size of the latest reservation, while the connection has further commands.
+    reserved_count: u64,
+    /// The consecutive commands that have started before their token was due.
+    borrowed_count: u32,
+    wait: Option<TokenWait>,
 }
 
 impl RateCredit {
@@ -82,18 +92,9 @@ impl RateCredit {
         self.token_count > 0
     }
 
+    #[inline]
     pub fn is_waiting(&self) -> bool {
         self.wait.is_some()
-    }
-
-    /// Returns how many bytes at the end of the output must not be sent yet. After each delay, a connection
-    /// that has borrowed again keeps back one: a stream of commands gets replies, but a pipeline cannot end.
-    #[inline]
-    pub fn get_delayed_bytes(&self) -> usize {
-        match self.reply_delay {
-            Some(_) => usize::MAX,
-            None => usize::from(self.repayment_time.is_some()),
-        }
     }
 
     /// The command that changes the user finds no token.
@@ -102,52 +103,54 @@ impl RateCredit {
         self.token_count = self.token_count.saturating_sub(1);
     }
 
-    /// Takes a grant, which follows [`Self::poll_wait`] if `urgency` cannot borrow it. Returns whether the
-    /// limit delays the connection. `epoch` is the node's start.
-    pub fn acquire_tokens(&mut self, epoch: Instant, now: Instant, urgency: Urgency) -> bool {
+    /// Reserves tokens, which may follow [`Self::poll_wait`]. Returns whether they do. `epoch` is the
+    /// node's start.
+    pub fn acquire_tokens(&mut self, epoch: Instant, now: Instant, is_expiry: bool) -> bool {
         let Some(limiter) = &self.limiter else {
             self.token_count = u64::MAX;
             return false;
         };
-        let delay = limiter.reserve_grant(now - epoch);
-        let max_debt = match urgency {
-            Urgency::Read => Duration::ZERO,
-            Urgency::Write => MAX_DEBT,
-            Urgency::Expiry => 2 * MAX_DEBT,
-        };
-        if delay > max_debt {
-            self.wait = Some(Box::pin(sleep_until(now + delay)));
-        } else {
-            self.token_count = limiter.grant_count;
-            self.repayment_time = (!delay.is_zero()).then(|| now + delay);
+        let may_borrow = is_expiry && self.borrowed_count < MAX_BORROWED_COUNT;
+        // A connection that has used all its tokens probably has a pipeline.
+        let expected_count = if may_borrow { 1 } else { 2 * self.reserved_count };
+        let (count, delay) = limiter.reserve_tokens(now - epoch, expected_count);
+        if may_borrow && !delay.is_zero() {
+            (self.token_count, self.borrowed_count) = (count, self.borrowed_count + 1);
+            return false;
         }
-        !delay.is_zero()
+        (self.reserved_count, self.borrowed_count) = (count, 0);
+        if delay.is_zero() {
+            self.token_count = count;
+        } else {
+            self.wait =
+                Some(TokenWait { start_time: now, timer: Box::pin(sleep_until(now + delay)) });
+        }
+        self.is_waiting()
     }
 
-    /// Call it after each batch of commands, before replies are sent. Returns whether a wait has just ended.
+    /// Call it after each batch of commands. Returns the start of a wait that has just ended.
     #[inline]
-    pub fn poll_wait(&mut self, context: &mut Context<'_>) -> bool {
-        let Some(limiter) = &self.limiter else { return false };
-        if self.reply_delay.is_none() {
-            self.reply_delay = self.repayment_time.take().map(|time| Box::pin(sleep_until(time)));
+    pub fn poll_wait(&mut self, context: &mut Context<'_>) -> Option<Instant> {
+        let limiter = self.limiter.as_ref()?;
+        if let Some(wait) = &mut self.wait {
+            let start_time =
+                wait.timer.as_mut().poll(context).is_ready().then_some(wait.start_time)?;
+            (self.token_count, self.wait) = (self.reserved_count, None);
+            return Some(start_time);
         }
-        // A whole grant belongs to a command that waits for something else.
-        if (1..limiter.grant_count).contains(&self.token_count) {
+        // An unused reservation belongs to a command that waits for something else.
+        if self.token_count == 0 || self.token_count < self.reserved_count {
             limiter.return_tokens(std::mem::take(&mut self.token_count));
+            self.reserved_count = 0;
         }
-        let [has_wait_ended, has_delay_ended] = [&mut self.wait, &mut self.reply_delay]
-            .map(|timer| timer.take_if(|sleep| sleep.as_mut().poll(context).is_ready()).is_some());
-        if has_wait_ended {
-            self.token_count = limiter.grant_count;
-        }
-        has_wait_ended || has_delay_ended
+        None
     }
 }
 
 impl Drop for RateCredit {
     fn drop(&mut self) {
         if let Some(limiter) = &self.limiter {
-            let reserved_count = if self.wait.is_some() { limiter.grant_count } else { 0 };
+            let reserved_count = if self.wait.is_some() { self.reserved_count } else { 0 };
             limiter.return_tokens(self.token_count + reserved_count);
         }
     }

@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tierkv_server::Port;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::access_rules::{connect_as, load_users};
 use crate::harness::{Deployment, Node, wait_until};
+
+const CLIENT_TIMEOUT: Duration = Duration::from_secs(5);
 
 fn create_deployment() -> Deployment {
     let mut deployment = Deployment::default();
@@ -74,12 +76,56 @@ async fn writes_beyond_the_rate_are_slowed_and_do_not_fail() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn debt_is_limited_but_separates_no_expiry_from_its_write() {
+async fn wait_separates_no_expiry_from_its_write() {
     let [node] = create_deployment().start_nodes().await;
     let mut client = connect_as(&node, Port::Proxy, "slow").await;
-    let mut steps = vec![("SET k 1", "+OK"); 11];
-    steps.extend([("EXPIRE k 100", ":1"), ("SET k 2", "-UNAVAILABLE a write did not start")]);
-    client.check_pipeline(&steps).await;
+    let start_time = Instant::now();
+    client.send(&[["SET k 1"; 11].as_slice(), &["EXPIRE k 100"; 4], &["SET k 2"]].concat()).await;
+    let mut times_seconds = Vec::new();
+    for _ in 0..16 {
+        assert!(!client.receive().await.starts_with('-'));
+        times_seconds.push(start_time.elapsed().as_secs());
+    }
+    assert_eq!(times_seconds[10..], [10, 10, 10, 10, 14, 15]);
+}
+
+/// Like redis-py, the client sends its whole pipeline first, and gives each socket call 5 s.
+#[tokio::test(start_paused = true)]
+async fn long_pipeline_gets_its_replies_before_a_client_timeout() {
+    const COMMAND_COUNT: usize = 20_000;
+    let nodes: [_; 2] = create_deployment().start_nodes().await;
+    let mut client = connect_as(&nodes[0], Port::Proxy, "fast").await;
+    let commands = Vec::from_iter((0..COMMAND_COUNT).map(|index| format!("INCR k{index}")));
+    timeout(CLIENT_TIMEOUT, client.send(&commands)).await.unwrap();
+    for _ in 0..COMMAND_COUNT {
+        assert_eq!(timeout(CLIENT_TIMEOUT, client.receive()).await.unwrap(), ":1");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_that_waits_beyond_write_timeout_applies_only_if_its_client_is_connected() {
+    let [node] = create_deployment().start_nodes().await;
+    let mut clients = join_all([(); 8].map(|()| connect_as(&node, Port::Proxy, "slow"))).await;
+    for (index, client) in clients.iter_mut().enumerate() {
+        client.send(&["GET k", &format!("SET k{index} 1")]).await;
+    }
+    sleep(Duration::from_millis(100)).await;
+    clients.pop();
+    for client in &mut clients {
+        assert_eq!(client.receive_replies(2).await, ["$null", "+OK"]);
+    }
+    sleep(CLIENT_TIMEOUT).await;
+    assert_eq!(connect_as(&node, Port::Proxy, "free").await.call("GET k7").await, "$null");
+}
+
+#[tokio::test(start_paused = true)]
+async fn waiting_connections_reserve_only_the_tokens_that_they_use() {
+    let [node] = create_deployment().start_nodes().await;
+    let mut clients = join_all((0..1500).map(|_| connect_as(&node, Port::Proxy, "fast"))).await;
+    time_reads(&node, Port::Proxy, "fast", 2000).await;
+    let start_time = Instant::now();
+    join_all(clients.iter_mut().map(|client| client.call("GET k"))).await;
+    assert!(start_time.elapsed() < Duration::from_millis(1600), "{:?}", start_time.elapsed());
 }
 
 #[tokio::test(start_paused = true)]

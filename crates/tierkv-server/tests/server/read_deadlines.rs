@@ -172,8 +172,14 @@ async fn wait_for_the_rate_limit_does_not_shorten_a_load() {
     let mut writer = connect_as(&node, Port::Proxy, "limited").await;
     let mut reader = connect_as(&node, Port::Proxy, "limited").await;
     writer.call("SETRANGE cold 100000 x").await;
+    let mut writers = Vec::new();
+    for _ in 0..500 {
+        writers.push(connect_as(&node, Port::Proxy, "limited").await);
+    }
     sleep(Duration::from_secs(5)).await;
-    writer.send(&["SET other 1"; 500]).await;
+    for writer in &mut writers {
+        writer.send(&["SET other 1"]).await;
+    }
     sleep(Duration::from_millis(10)).await;
     let start_time = Instant::now();
     assert_eq!(reader.call("STRLEN cold").await, ":100001");

@@ -137,7 +137,8 @@ impl<T: Transport> Connection<T> {
             has_progress |= self.poll_forwarded_commands(context)?;
             has_progress |= self.poll_client_checks(context);
             has_progress |= self.session.poll_script_fetch(context);
-            if self.session.rate_credit.poll_wait(context) {
+            if let Some(start_time) = self.session.rate_credit.poll_wait(context) {
+                self.reader.record_rate_wait(start_time, &self.session);
                 self.runner.renew_input_time();
                 has_progress = true;
             }
@@ -350,17 +351,10 @@ impl<T: Transport> Connection<T> {
     #[inline]
     fn poll_output(&mut self, context: &mut Context<'_>) -> bool {
         if !self.reader.is_reset() {
-            let mut delayed_bytes = self.session.rate_credit.get_delayed_bytes();
-            if delayed_bytes > 0
-                && (self.runner.get_stall() == Stall::Output
-                    || self.session.worker.server.is_draining())
-            {
-                delayed_bytes = 0;
-            }
             if self.output.has_unsent_bytes() && self.may_have_waiting_write() {
                 self.reader.probe_if_due(&self.transport);
             }
-            match self.output.send_bytes(context, &mut self.transport, delayed_bytes) {
+            match self.output.send_bytes(context, &mut self.transport) {
                 Ok(false) => return false,
                 Ok(true) => {
                     self.timers.record_output();

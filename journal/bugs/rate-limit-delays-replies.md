@@ -1,0 +1,27 @@
+# A rate limit makes writes apply several times, refuses others, and delays replies by 16 s
+
+- ID: 0.3/clients-9, 0.3/stress-14, 0.3/stress-15
+- State: fixed
+- Found by: two independent model testers
+- Test: `crates/tierkv-server/tests/server/rate_limits.rs`
+
+## Symptom
+
+With `max_commands_per_second = 20000`, a redis-py pipeline of 200,000 `INCR`s timed out and was resent, which left every counter at 4. The stream sink replayed its events for ever.
+A `SET` behind a waiting `GET` got `UNAVAILABLE`. With 1,500 waiting connections, a reply took 16 s instead of 2.5 s.
+
+## Cause
+
+A connection that wrote borrowed up to 10 s of tokens, and its replies waited. That exceeds the recommended client timeout. A read did not borrow, and used up the `write_timeout` of the write behind it.
+Each waiting connection reserved 10 ms of tokens, even for one command.
+
+## Fix
+
+The limit delays starts, and no reply. The wait renews the deadline of rule A3 while the connection is open, but not the time from which other writes count as overtaking.
+The node reads up to 32 MiB ahead meanwhile, so that a client does not time out in sending. Up to three consecutive expiry commands still borrow.
+
+A waiting connection reserves one token, and twice as many each time that it uses them all. Behind a queue of over 500 ms it reserves one.
+
+## Cost
+
+A limited pipeline occupies the client buffers while it waits. A command waits for one token of each other waiting connection, so more connections than five times the rate still exceed a timeout of 5 s.
