@@ -250,3 +250,22 @@ async fn pooled_connection_is_refused_for_the_key_of_each_lost_watch() {
         check_transaction(&mut client, key, expected).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn transaction_after_a_failed_watch_is_aborted_and_can_be_repeated() {
+    let deployment = Deployment::default();
+    let [entry, owner, _other] = deployment.start_nodes().await;
+    let (mut client, key) = (entry.connect_to_port(Port::Proxy), entry.find_owned_key());
+    let (watch, write) = (format!("WATCH {}", owner.find_owned_key()), format!("INCR {key}"));
+    deployment.network.block_streams(entry.peer_address, owner.peer_address);
+    let once = format!("ONCE {key} id");
+    for (commands, expected) in [
+        (&["MULTI", &write, "EXEC"][..], "*null"),
+        (&["MULTI", &once, &write, "EXEC"], "-UNAVAILABLE"),
+    ] {
+        assert!(client.call(&watch).await.starts_with("-UNAVAILABLE"));
+        let reply = client.run_pipeline(commands).await.pop().unwrap();
+        assert!(reply.starts_with(expected), "{reply}");
+        assert!(client.run_pipeline(commands).await.pop().unwrap().starts_with("*[:"));
+    }
+}

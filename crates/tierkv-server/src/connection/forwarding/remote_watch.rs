@@ -1,6 +1,7 @@
 //! The entry node's handle of watches that an owner holds.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 
@@ -19,11 +20,21 @@ pub(super) enum WatchHolder {
 pub(crate) struct RemoteWatch {
     pub(super) id: u64,
     holder: Mutex<Option<WatchHolder>>,
+    has_failed: AtomicBool,
 }
 
 impl RemoteWatch {
     pub fn new(id: u64) -> Arc<Self> {
-        Arc::new(Self { id, holder: Mutex::default() })
+        Arc::new(Self { id, holder: Mutex::default(), has_failed: false.into() })
+    }
+
+    pub(super) fn record_failure(&self) {
+        self.has_failed.store(true, Ordering::Relaxed);
+    }
+
+    /// Returns whether one of its `WATCH` commands has failed, so that its `EXEC` cannot commit.
+    pub fn has_failed(&self) -> bool {
+        self.has_failed.load(Ordering::Relaxed)
     }
 
     /// Records that a command of the watch goes to `holder`. Watches elsewhere can no longer succeed.

@@ -254,7 +254,8 @@ impl Forwarder {
         failure: Failure,
         state: &mut ConnectionState<'_>,
     ) {
-        let Part { sequence, index, ref write, .. } = *self.set_accepted(number, true);
+        let Part { sequence, index, ref write, ref watch, .. } = *self.set_accepted(number, true);
+        watch.iter().for_each(|watch| watch.0.record_failure());
         if matches!(failure, Failure::WriteExpired) {
             state.worker.metrics.lock().counters.expired_writes_total += 1;
         }

@@ -208,6 +208,10 @@ impl Session {
         watch: Option<ProxyWatch>,
     ) -> HandlerResult<Option<Flow>> {
         if let Some(watch) = &watch {
+            // A library sends no `UNWATCH` after that error, so the transaction may be an unrelated one.
+            if watch.remote.has_failed() {
+                return Ok(Some(self.refuse_lost_watch(request, transaction)));
+            }
             transaction.add_slot(watch.slot);
             transaction.is_cross_slot |= watch.is_cross_slot;
         }
