@@ -198,3 +198,28 @@ async fn backfill_of_an_idle_connection_starts_on_a_busy_node() {
         assert_eq!(replies.iter().find(|reply| *reply != "+OK"), None, "{client_buffer_bytes}");
     }
 }
+
+/// A proxy delivers a pipeline in parts that each fill the window and end within a request, and then its close.
+#[tokio::test(start_paused = true)]
+async fn replies_do_not_date_the_later_parts_of_a_backlog() {
+    const PART_BYTES: usize = 50_000;
+    let input =
+        encode_commands(&[vec![create_write("other"); 148], vec!["SET key old".into()]].concat());
+    for (bug, expected) in [(None, ":0"), (Some("reply_dates_its_backlog"), ":1")] {
+        plant_bug(bug);
+        let [node] = Deployment::default().start_nodes().await;
+        let (mut client, mut other) = (node.connect(), node.connect());
+        client.call("PING").await;
+        sleep(Duration::from_millis(300)).await;
+        for (index, part) in input.chunks(PART_BYTES).enumerate() {
+            client.send_bytes(part).await;
+            if index == 8 {
+                other.send(&["DEL key"]).await;
+            }
+            sleep(Duration::from_millis(100)).await;
+        }
+        drop(client);
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(node.connect().call("EXISTS key").await, expected, "{bug:?}");
+    }
+}
