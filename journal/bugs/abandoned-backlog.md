@@ -23,6 +23,8 @@ haproxy acknowledges that output itself. It resets the node's connection only af
 
 A check now takes long enough for another write to overtake. A write that is overtaken again therefore reserves its slot, on the owner's own connections too.
 
+The first version never ignored a recorded overwrite, and read 24 MiB without output. Of four backfills of the same keys on nodes of 512 MiB, two or more then failed at their start, in 3 of 3 runs.
+
 These were argued, not built:
 
 - A larger byte limit fails behind the next proxy.
@@ -37,4 +39,4 @@ Each hold buffers 4 MiB more. A write behind a delete of its key gets `UNAVAILAB
 Two cases remain, both only while the client buffers are over half full or the connection has buffered 32 MiB:
 
 - Behind a proxy, a backlog can replace a later overwrite, or undo a delete that the owner has evicted from its table.
-- The first writes of a pipeline that is owed no output can replace an overwrite that the owner has evicted.
+- The first writes of a pipeline that is owed no output can replace an overwrite that the owner has evicted. If the buffers have no room for 10 MiB of it, that holds for any overwrite.

@@ -12,9 +12,9 @@ use super::delete_hold::HoldCause;
 
 /// The largest default send buffer of Linux. Reading this much lets a blocked proxy write again.
 pub(super) const SEND_BUFFER_BYTES: usize = 4 << 20;
-/// Without output, a check reads this much after its hold. It exceeds the default socket buffers of a
-/// client, one proxy and the node.
-const DRAIN_BYTES: usize = 24 << 20;
+/// Without output, a check reads this much after its hold: the largest default buffers of two sockets. For a
+/// write that is held, it reads twice as much, which covers one proxy.
+const DRAIN_BYTES: u64 = 10 << 20;
 
 /// What the connection knows at one poll.
 #[derive(Clone, Copy)]
@@ -35,7 +35,8 @@ pub(super) struct BacklogState {
 /// What a finished check has shown for its start time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Evidence {
-    /// There was neither output nor memory. Only writes that the owner has evicted stop counting.
+    /// There was neither output nor memory. Stores that the owner has evicted stop counting, and the
+    /// second time all stores do.
     Missing,
     /// The peer of the socket was connected. It may be a proxy.
     Peer,
@@ -61,9 +62,11 @@ pub(super) struct BacklogCheck {
     stage_time: Instant,
     /// The connection reads until this offset.
     end_offset: Option<u64>,
-    /// It does so even without spare memory, or else the write becomes too old.
+    /// It does so even without spare memory.
     needs_input: bool,
     has_skipped_read: bool,
+    /// Where this stage began to read for lack of output.
+    drain_offset: Option<u64>,
 }
 
 impl BacklogCheck {
@@ -76,6 +79,7 @@ impl BacklogCheck {
             end_offset: None,
             needs_input: false,
             has_skipped_read: false,
+            drain_offset: None,
         }
     }
 
@@ -104,8 +108,9 @@ impl BacklogCheck {
                     if !state.has_unacknowledged_output {
                         send_probe();
                     }
-                    self.needs_input = is_removal || state.is_repeated;
-                    return self.drain_input(state, now);
+                    self.needs_input = is_removal
+                        || (state.is_repeated && now < self.stage_time + 2 * self.hold_duration);
+                    return self.drain_input(hold_cause.is_some(), state, now);
                 }
                 Stage::FirstProbe if hold_cause.is_none() => return Some(Evidence::Peer),
                 Stage::FirstProbe => Stage::ClientDelay,
@@ -129,17 +134,23 @@ impl BacklogCheck {
             };
             // A proxy that is still sending needs the room for the rest of its input.
             self.end_offset.take_if(|_| self.stage != Stage::ProxyDelay);
-            self.stage_time = now;
+            (self.stage_time, self.drain_offset) = (now, None);
         }
     }
 
     /// Makes room for the close, once a whole hold has passed without an acknowledgement.
-    fn drain_input(&mut self, state: BacklogState, now: Instant) -> Option<Evidence> {
+    fn drain_input(
+        &mut self,
+        is_hold: bool,
+        state: BacklogState,
+        now: Instant,
+    ) -> Option<Evidence> {
         if now < self.stage_time + self.hold_duration {
             return None;
         }
-        let end_offset = *self.end_offset.get_or_insert(state.read_offset + DRAIN_BYTES as u64);
-        if state.read_offset >= end_offset {
+        let start_offset = *self.drain_offset.get_or_insert(state.read_offset);
+        self.end_offset = Some(start_offset + DRAIN_BYTES * if is_hold { 2 } else { 1 });
+        if Some(state.read_offset) >= self.end_offset {
             return Some(Evidence::Client);
         }
         let may_get_evidence = state.has_unacknowledged_output

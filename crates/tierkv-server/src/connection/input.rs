@@ -20,6 +20,8 @@ use crate::server::Server;
 const INITIAL_CAPACITY: usize = 4 * 1024;
 /// The buffer of a busy connection grows to this size, so that one read takes many requests.
 pub(super) const STREAMING_CAPACITY: usize = 64 * 1024;
+/// A larger buffer is freed once its input is consumed, even if the connection never becomes idle.
+const MAX_RETAINED_CAPACITY: usize = 4 << 20;
 /// The number of requests whose rows are prefetched before the first of them runs.
 const PREFETCH_WINDOW: usize = 64;
 /// A write needs more cache lines, and its time slice may end before it runs.
@@ -164,6 +166,9 @@ impl Input {
             self.start = 0;
             self.buffer.clear();
             self.buffer.reserve(INITIAL_CAPACITY);
+        }
+        if self.buffer.capacity() > MAX_RETAINED_CAPACITY {
+            self.shrink_if_consumed();
         }
         let capacity = self.buffer.capacity();
         let is_small = self.is_streaming && capacity < STREAMING_CAPACITY;
@@ -440,12 +445,16 @@ impl Input {
     pub fn skip_request(&mut self) -> bool {
         let needs_reply = !self.window[self.next_index].frame.is_empty();
         self.consume_request();
+        self.shrink_if_consumed();
+        needs_reply
+    }
+
+    fn shrink_if_consumed(&mut self) {
         if self.buffer.capacity() > STREAMING_CAPACITY && self.get_length() < STREAMING_CAPACITY / 2
         {
             self.buffer.drain(..std::mem::take(&mut self.start));
             self.buffer.shrink_to(STREAMING_CAPACITY);
         }
-        needs_reply
     }
 
     /// Consumes up to `max_count` reads behind an exhausted window, without hashing their keys. Returns their number.

@@ -223,3 +223,24 @@ async fn replies_do_not_date_the_later_parts_of_a_backlog() {
         assert_eq!(node.connect().call("EXISTS key").await, expected, "{bug:?}");
     }
 }
+
+/// Only a delete makes the node refuse a write for which it has neither output nor memory.
+#[tokio::test(start_paused = true)]
+async fn backfill_beyond_the_client_buffers_starts_behind_an_overwrite() {
+    let server_config = ServerConfig { client_buffer_bytes: 4 << 20, ..ServerConfig::default() };
+    let writes = Vec::from_iter((0..3000).map(|index| create_write(&index.to_string())));
+    for (later_write, expected) in [("SET 0 1", "+OK"), ("DEL 0", "-UNAVAILABLE")] {
+        let deployment =
+            Deployment { server_config: server_config.clone(), ..Deployment::default() };
+        let nodes: [_; 2] = deployment.start_nodes().await;
+        for node in &nodes {
+            let mut client = node.connect_to_port(Port::Proxy);
+            client.call("PING").await;
+            sleep(Duration::from_millis(300)).await;
+            node.connect_to_port(Port::Proxy).call(later_write).await;
+            let replies = client.run_pipeline(&writes).await;
+            assert!(replies[0].starts_with(expected), "{later_write}: {}", replies[0]);
+            assert!(expected != "+OK" || replies.iter().all(|reply| reply == "+OK"));
+        }
+    }
+}
