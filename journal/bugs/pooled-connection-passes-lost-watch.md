@@ -1,9 +1,9 @@
 # A pooled connection was refused for only one caller's lost watch
 
-- ID: connectors-2
+- ID: 0.3/connectors-2, 0.3/core-check-3
 - State: partly fixed
 - Found by: an independent model tester of client libraries
-- Test: `pooled_connection_is_refused_for_the_key_of_each_lost_watch` in `crates/tierkv-server/tests/server/lost_watches.rs`
+- Test: `pooled_connection_is_refused_for_the_key_of_each_lost_watch` in `crates/tierkv-server/tests/server/lost_watches.rs`; for the open cases, the expected failures `test_known_bug_each_lost_watch_of_one_key_refuses_its_transaction` and `test_known_bug_crash_refuses_the_transaction_of_each_caller_of_a_pool` in `tests/known_bugs/test_transactions.py`
 
 ## Symptom
 
@@ -15,7 +15,12 @@ One refusal exempted a connection from all earlier losses. The next thread's res
 
 ## Fix
 
-A connection remembers its refusals for each key. Two callers that watch the same key can still share a refusal; only a declared client is safe.
+A connection remembers its refusals for each key.
+
+Two cases stay open, in which only a declared client is safe:
+
+- Callers that watch the same key still share a refusal.
+- After the crash of a node that was both entry node and owner, no node knows the watched keys, so each connection is refused only once. Of 24 threads with their own keys, 19 restored a deleted key. A refusal for each key would fail every key's first transaction on each connection for two minutes.
 
 ## Cost
 

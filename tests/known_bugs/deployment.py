@@ -256,6 +256,9 @@ class Deployment(Cluster):
         """
         subprocess.run(["nft", "--file", "-"], input=rules, text=True, check=True)
 
+    def get_peer_port(self, index: int) -> int:
+        return self._peer_ports[index]
+
     def isolate_node(self, index: int, protocols: str = "tcp, udp") -> None:
         """Drop the node's traffic with its peers. It still reaches the clients and the store."""
         others = [other for other in self._peer_ports if other != index]

@@ -115,3 +115,15 @@ def test_known_bug_clients_cannot_take_all_file_descriptors(
     descriptors = Path(f"/proc/{deployment.nodes[0].pid}/fd")
     is_exhausted = holds_within(lambda: len(list(descriptors.iterdir())) >= limit, 10)
     check_promise(not is_exhausted, "no descriptor is left for peers or the store")
+
+
+@pytest.mark.known_bug("0.3/N42")
+def test_known_bug_commands_are_served_beside_one_broken_peer_path(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    deployment.enable_firewall()
+    deployment.create_cluster(5, 20)
+    tags = deployment.list_tags([1])
+    if has_trigger:
+        deployment.drop_packets([0], [deployment.get_peer_port(1)], "tcp")
+    check_writes_resume(deployment, tags, 0, 10)

@@ -25,11 +25,13 @@ def create_cluster_client(
     return deployment.enter_context(closing(client))
 
 
-def check_watch_holds(deployment: Deployment, pipeline: redis.cluster.ClusterPipeline) -> None:
-    pipeline.set("{a}card", "deleted")
+def check_watch_holds(
+    deployment: Deployment, pipeline: redis.cluster.ClusterPipeline, key: str = "{a}card"
+) -> None:
+    pipeline.set(key, "deleted")
     with suppress(redis.RedisError):
         pipeline.execute()
-    [value] = deployment.retry_commands([("GET", "{a}card")])
+    [value] = deployment.retry_commands([("GET", key)])
     check_promise(value is None, "the transaction restored the deleted key")
 
 
@@ -78,29 +80,48 @@ def test_known_bug_second_watch_of_a_declared_client_does_not_hide_a_lost_one(
         check_watch_holds(deployment, pipeline)
 
 
-@pytest.mark.known_bug("0.3/connectors-2")
-def test_known_bug_each_lost_watch_of_one_key_refuses_its_transaction(
-    deployment: Deployment, has_trigger: bool
+def check_pooled_watches_hold(
+    deployment: Deployment, client: redis.RedisCluster, keys: list[str], stop_signal: signal.Signals
 ) -> None:
-    """A thread's resend takes the pooled connection on which another thread was refused."""
-    deployment.configure_nodes([1], entry_only="true")
-    name = None if has_trigger else "tierkv-watch"
-    client = create_cluster_client(deployment, deployment.shard_ports[1], name, node_count=2)
+    """One thread watches each key, and the last node restarts.
+
+    A thread's resend can take the pooled connection on which another thread was refused.
+    """
 
     def commit_transaction(index: int, pipeline: redis.cluster.ClusterPipeline) -> None:
         time.sleep(0.005 * index)
         pipeline.multi()
-        check_watch_holds(deployment, pipeline)
+        check_watch_holds(deployment, pipeline, keys[index])
 
     for _ in range(10):
-        pipelines = [client.pipeline(transaction=True) for _ in range(24)]
-        deployment.retry_commands([("SET", "{a}card", "deleted")])
-        for pipeline in pipelines:
-            pipeline.watch("{a}card")
-        deployment.retry_commands([("DEL", "{a}card")])
-        deployment.replace_process(1, signal.SIGTERM)
-        with ThreadPoolExecutor(len(pipelines)) as executor:
+        pipelines = [client.pipeline(transaction=True) for _ in keys]
+        deployment.retry_commands([("SET", key, "deleted") for key in keys])
+        for key, pipeline in zip(keys, pipelines, strict=True):
+            pipeline.watch(key)
+        deployment.retry_commands([("DEL", *keys)])
+        deployment.replace_process(max(deployment.nodes), stop_signal)
+        with ThreadPoolExecutor(len(keys)) as executor:
             list(executor.map(commit_transaction, itertools.count(), pipelines))
+
+
+@pytest.mark.known_bug("0.3/connectors-2")
+def test_known_bug_each_lost_watch_of_one_key_refuses_its_transaction(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    deployment.configure_nodes([1], entry_only="true")
+    name = None if has_trigger else "tierkv-watch"
+    client = create_cluster_client(deployment, deployment.shard_ports[1], name, node_count=2)
+    check_pooled_watches_hold(deployment, client, ["{a}card"] * 24, signal.SIGTERM)
+
+
+@pytest.mark.known_bug("0.3/core-check-3")
+def test_known_bug_crash_refuses_the_transaction_of_each_caller_of_a_pool(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    name = None if has_trigger else "tierkv-watch"
+    client = create_cluster_client(deployment, deployment.shard_ports[0], name)
+    keys = [f"{{a}}card:{index}" for index in range(24)]
+    check_pooled_watches_hold(deployment, client, keys, signal.SIGKILL)
 
 
 @pytest.mark.known_bug("0.3/N3")
