@@ -1,9 +1,9 @@
 # The retry of a deleting script was acknowledged although the backup lacked the delete
 
-- ID: 0.3/outside-2
-- State: fixed
+- ID: 0.3/outside-2, 0.3/core-check-1
+- State: fixed, except for undeclared keys after a change of the owner
 - Found by: an independent model tester
-- Test: `retry_of_a_deleting_script_waits_for_the_journal` and `retry_of_a_deleting_script_after_a_restart_waits_for_the_next_pass` in `crates/tierkv/tests/process/journaled_deletes.rs`
+- Test: `crates/tierkv-server/tests/server/journaled_scripts.rs`; `retry_of_a_deleting_script_waits_for_the_journal` and `retry_of_a_deleting_script_after_a_restart_waits_for_the_next_pass` in `crates/tierkv/tests/process/journaled_deletes.rs`
 
 ## Symptom
 
@@ -15,14 +15,16 @@ Only commands that delete waited for the journal, and the retry called none.
 
 ## Fix
 
-Rule Z4. A script that may write waits for the journal if it read a row of an entry that is not stored yet.
+Rule Z4. A script that may write waits for the journal if it declared or read a row of an entry that is not stored yet.
 
-A former owner's entries may be lost until the next pass. Until then, the owner looks up the ledger entries of each key that such a script reads. If one is in that gap, the script journals that row. If it also changes no row, it gets `INDETERMINATE` and has no effect: its own ledger entries would otherwise hide the gap from the next retry.
+A former owner's entries may be lost until the next pass. Until then, the owner looks up the ledger entries of each key that such a script declares or reads. If one is in that gap, the script journals that row. If it also changes no row, it gets `INDETERMINATE` and has no effect: its own ledger entries would otherwise hide the gap from the next retry.
 
 Two designs were rejected. Journaling every row that a script reads would fail all scripts while the backup is down, and would still miss the keys of an index. Refusing every script with an entry in the gap would stop each queue and lock script after a failover, until the next pass.
 
-So one case remains without `ONCE`: the owner changes, and the retry writes a row, but no longer reads the other keys that the first attempt deleted. With `ONCE`, that repeat gets `INDETERMINATE` until the next pass.
+The first fix checked only the keys that were read. A second tester showed that the retry of `if SET marker NX then DEL card` reads none with a ledger entry.
+
+One case remains without `ONCE`: the owner changes, and the first attempt deleted undeclared keys that the retry does not read. If the retry then writes a row, or finds no ledger entry, it is acknowledged. Nothing stored links its keys to those deletes. `tests/known_bugs/test_script_retries.py` shows it. With `ONCE`, that repeat gets `INDETERMINATE` until the next pass.
 
 ## Cost
 
-With a backup, a script takes one more lock. From a takeover until the next pass, it looks up three ledger entries for each key that it reads, and gets `INDETERMINATE` if it changes nothing and one of those keys had a delete since the last pass. `backup --follow` starts a pass every 20 s.
+With a backup, a script takes one more lock. From a takeover until the next pass, it looks up three ledger entries for each of these keys, and gets `INDETERMINATE` if it changes nothing and one of those keys had a delete since the last pass. `backup --follow` starts a pass every 20 s.

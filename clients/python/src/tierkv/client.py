@@ -111,7 +111,8 @@ class Client:
         """Run independent writes in one pipeline, each exactly once and in any order.
 
         The reply of an invalid command is an exception. To resolve an `IndeterminateError`,
-        repeat the whole batch with its `request_id`, which must be a UUID.
+        repeat the whole batch with its `request_id`, which must be a UUID. A batch that the package
+        of 0.3.0 sent has other IDs, so resolve it with that package.
         """
         encoded = [self._encode_command(command) for command in commands]
         keys = [list_keys(arguments)[0] for arguments in encoded]

@@ -33,7 +33,7 @@ pub(super) enum ReadDependency {
 }
 
 impl Transaction<'_> {
-    /// Call it for each key that a script reads, if that script may write.
+    /// Call it for each key that a script declares or reads, if that script may write.
     pub fn record_script_read(&mut self, key: Key<'_>) {
         if self.deletions.ledger.has_backup() && !is_bug_planted("script_read_ignores_journal") {
             self.script_reads.keys.insert(key.to_owned_key());

@@ -9,14 +9,19 @@ use tokio::time::sleep;
 
 use crate::compatibility::backed_up::tools::BucketPair;
 
+/// The second script's retry reads only a key that the first attempt has written.
+const DELETES: [&str; 2] = [
+    "EVAL return(redis.call('GET','k')and(redis.call('DEL','k'))) 1 {k}other",
+    "EVAL return(redis.call('SET',KEYS[1],1,'NX')and(redis.call('DEL','k'))) 2 {k}marker k",
+];
+
 /// Returns the reply to the retry of a conditional delete, while the backup's bucket is down.
-async fn retry_delete(restarts_owner: bool) -> String {
+async fn retry_delete(delete: &str, restarts_owner: bool) -> String {
     let pair = BucketPair::new(Env::for_test(1));
     let [mut node] = pair.source.start_nodes().await;
     assert_eq!(node.connect().call("SET k 1").await, "+OK");
     pair.run_pass().await.unwrap();
     pair.backup.backend.set_faults([FaultRule::new(Fault::Unavailable)]);
-    let delete = "EVAL return(redis.call('GET','k')and(redis.call('DEL','k'))) 1 k";
     assert!(node.connect().call(delete).await.starts_with("-INDETERMINATE"));
     if restarts_owner {
         for namespace in node.cluster.list_owned_namespaces() {
@@ -35,9 +40,11 @@ async fn retry_that_finds_nothing_to_delete_is_not_acknowledged() {
         [(None, "-INDETERMINATE"), (Some("script_read_ignores_journal"), "$null")]
     {
         plant_bug(bug);
-        for restarts_owner in [false, true] {
-            let reply = retry_delete(restarts_owner).await;
-            assert!(reply.starts_with(expected), "{bug:?}, {restarts_owner}: {reply}");
+        for (delete, restarts_owner) in
+            DELETES.iter().flat_map(|each| [(each, false), (each, true)])
+        {
+            let reply = retry_delete(delete, restarts_owner).await;
+            assert!(reply.starts_with(expected), "{bug:?}, {delete}, {restarts_owner}: {reply}");
         }
     }
 }

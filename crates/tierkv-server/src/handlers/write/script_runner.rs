@@ -102,6 +102,12 @@ impl<'a> ScriptRunner<'a> {
     ) -> Outcome {
         let first_key = step.command.get_keys(step.arguments.view()).next();
         keyspace.script_key = first_key.map(|key| keyspace.hash_key(key).to_owned_key());
+        if step.command.is_write() {
+            // A retry may return before it reads the keys that its first attempt deleted.
+            for key in step.command.get_keys(step.arguments.view()) {
+                keyspace.transaction.record_script_read(keyspace.hash_key(key));
+            }
+        }
         let savepoint = keyspace.transaction.create_savepoint();
         self.budget.add_steps(savepoint.get_key_count() as u64 * SAVEPOINT_STEPS_PER_KEY);
         let outcome = self.run_call(step.command, step.arguments.view(), Some(keyspace), writer);
