@@ -163,20 +163,35 @@ impl Ownership {
         self.read_checked_head(namespace).await
     }
 
+    /// Returns the head, unless it belongs to another cluster, and its commit sequence up to `known_sequence`.
+    async fn read_own_head(
+        &self,
+        namespace: NamespaceId,
+        known_sequence: u64,
+    ) -> Result<(Head, u64), EngineError> {
+        let head = read_head(&self.node.store, namespace).await?;
+        if head.manifest.cluster_id != self.node.engine.get_cluster_record().cluster_id {
+            let object = get_manifest_key(namespace, head.manifest.sequence);
+            return Err(EngineError::Foreign { object });
+        }
+        let sequence =
+            self.node.engine.read_commit_sequence(&head.manifest, known_sequence).await?;
+        Ok((head, sequence))
+    }
+
     /// Reads the head, refuses one that is older than a known manifest, and records the first one's epoch.
     pub async fn read_checked_head(&self, namespace: NamespaceId) -> Result<Head, HeadError> {
         let known_sequence = self.membership.get_known_sequence(namespace);
-        let head = read_head(&self.node.store, namespace).await?;
-        let manifest = &head.manifest;
-        if manifest.cluster_id != self.node.engine.get_cluster_record().cluster_id {
-            let object = get_manifest_key(namespace, manifest.sequence);
-            return Err(EngineError::Foreign { object }.into());
+        let (mut head, mut head_sequence) = self.read_own_head(namespace, known_sequence).await?;
+        if head_sequence < known_sequence {
+            // The owner may have attached again since the first read. That swap counts all known commits.
+            (head, head_sequence) = self.read_own_head(namespace, known_sequence).await?;
         }
-        let head_sequence = self.node.engine.read_commit_sequence(manifest, known_sequence).await?;
         if head_sequence < known_sequence {
             self.node.counters.rollbacks_refused_total.inc();
             return Err(HeadError::RolledBack { head_sequence, known_sequence });
         }
+        let manifest = &head.manifest;
         self.check_repair_time(manifest)?;
         self.membership.observe_sequence(namespace, manifest.get_commit_sequence());
         // Later epochs arrive as revocations. A claim that cannot finish must not end the owner's reads.

@@ -175,3 +175,25 @@ async fn former_owner_replaces_lost_manifests_without_the_proof() {
         );
     }
 }
+
+/// Returns whether a snapshot is listed again if the head is lost right after its deletion.
+async fn does_deleted_snapshot_return() -> bool {
+    let (cluster, id) = start_idle_cluster(1, true).await;
+    let namespace = cluster.get_node(0).cluster.list_owned_namespaces().remove(0);
+    namespace.create_snapshot(1).await.unwrap();
+    sleep(5 * SECOND).await;
+    namespace.delete_snapshots(vec![1]).await.unwrap();
+    cluster.kill_node(0);
+    damage_object(&cluster, &find_pair(&cluster, id, false).await[0], Damage::Overwritten);
+    let head = read_head(&cluster.backend.create_store(&cluster.env), id).await.unwrap();
+    !head.manifest.tree.barriers.is_empty()
+}
+
+#[tokio::test(start_paused = true)]
+async fn deleted_snapshot_stays_deleted_after_the_loss_of_the_head() {
+    assert!(!does_deleted_snapshot_return().await);
+    if cfg!(debug_assertions) {
+        tierkv_runtime::instrument::plant_bug(Some("snapshot_in_one_manifest"));
+        assert!(does_deleted_snapshot_return().await);
+    }
+}

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use futures::future::join_all;
 use tierkv_format::Manifest;
-use tierkv_format::id::get_manifest_key;
+use tierkv_format::id::{STREAM_MANIFEST_PREFIX, get_manifest_key};
 use tokio::time::sleep;
 
 use crate::client::{Reply, Request};
@@ -81,6 +81,51 @@ async fn new_node_asks_peers_about_many_restored_namespaces_at_once() {
     cluster.start_node(1).await;
     expect_rollback_errors(&cluster).await;
     assert_eq!(cluster.count_takeovers(), 0);
+}
+
+/// Returns whether a node serves a copy from before a drop, beside which the later stream logs remain.
+/// It has saved its guard after the drop, but before the last writes.
+async fn is_copy_from_before_drop_served(keeps_stream_manifests: bool) -> bool {
+    let mut cluster = TestCluster::create(1, 3).await;
+    cluster.engine_config.min_stream_namespace_count = 2;
+    cluster.start_nodes([0]).await;
+    for counter in 1..=3 {
+        cluster.execute_everywhere(0, Request::Increment, Some(counter)).await;
+        sleep(2 * SECOND).await;
+    }
+    let mut old_objects = cluster.copy_bucket();
+    old_objects.retain(|(key, _)| {
+        key.contains("/manifest/")
+            && !(keeps_stream_manifests && key.starts_with(STREAM_MANIFEST_PREFIX))
+    });
+    let namespace = cluster.get_node(0).cluster.list_owned_namespaces().remove(0);
+    namespace.drop_prefix(1, "key".into(), async { true }).await.unwrap();
+    sleep(SECOND * 3 / 2).await;
+    let saved_files = cluster.get_disk(0).take_snapshot();
+    for _ in 0..15 {
+        cluster.execute(0, 0, Request::Increment).await;
+    }
+    drop(namespace);
+    cluster.kill_node(0);
+    cluster.get_disk(0).restore_snapshot(saved_files);
+    old_objects.into_iter().for_each(|(key, bytes)| cluster.backend.write_object(&key, bytes));
+    cluster.start_node(0).await;
+    sleep(10 * SECOND).await;
+    cluster.list_owned_namespaces(0).contains(&0)
+}
+
+#[tokio::test(start_paused = true)]
+async fn later_stream_batches_do_not_hide_that_a_copy_lacks_a_drop() {
+    for keeps_stream_manifests in [false, true] {
+        assert!(
+            !is_copy_from_before_drop_served(keeps_stream_manifests).await,
+            "{keeps_stream_manifests}"
+        );
+    }
+    if cfg!(debug_assertions) {
+        tierkv_runtime::instrument::plant_bug(Some("drop_keeps_attachment"));
+        assert!(is_copy_from_before_drop_served(false).await);
+    }
 }
 
 /// Returns whether acknowledged writes survive a copy from before their streams, which is put back

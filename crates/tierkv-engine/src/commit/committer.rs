@@ -19,6 +19,7 @@ use tokio::time::Instant;
 use super::driver::{Driver, Log, SwapInput};
 use super::own_log::OwnLog;
 use super::own_source::OwnSource;
+use super::unlogged_changes::has_changed_jobs;
 use crate::claim_check::check_for_later_head;
 use crate::error::EngineError;
 use crate::maintenance::UploadScope;
@@ -73,11 +74,13 @@ enum AttachmentChange {
 struct Committer {
     namespace: Arc<Namespace>,
     head: Head,
+    /// A swap has published a change without a log, so the open attachment must end (C10).
+    must_detach: bool,
 }
 
 impl Namespace {
     pub(crate) fn start_commits(self: &Arc<Self>, head: Head) {
-        let mut committer = Committer { namespace: self.clone(), head };
+        let mut committer = Committer { namespace: self.clone(), head, must_detach: false };
         self.spawn_task(TaskClass::Control, async move {
             let Err(error) = committer.run_commits().await;
             tracing::info!(namespace = committer.namespace.id, epoch = committer.namespace.epoch, %error, "stopped committing");
@@ -138,6 +141,9 @@ impl Committer {
         } else if is_detaching {
             driver.source.start_direct_commits(&mut driver.sequencer);
         }
+        if std::mem::take(&mut self.must_detach) && !is_bug_planted("drop_keeps_attachment") {
+            driver.source.request_detach();
+        }
         Ok(())
     }
 
@@ -190,9 +196,9 @@ impl Committer {
             tree = tree.apply(&TreeEdit::clear(clearing_batch - 1))?;
         }
         // No log shows a takeover that an ingest began or ended, or that a prefix was dropped.
-        needs_both_objects |= tree.get_open_ingest() != proposal.tree.ingest
+        let mut has_unlogged_change = tree.get_open_ingest() != proposal.tree.ingest
             && !is_bug_planted("ingest_in_one_manifest");
-        needs_both_objects |=
+        has_unlogged_change |=
             requests.iter().any(|request| matches!(request.change, Change::DropPrefix { .. }));
         proposal.set_tree(tree.get_manifest());
         for log in &logs {
@@ -219,6 +225,10 @@ impl Committer {
             (logs.last().map_or(0, |log| log.batch.number), proposal.clock_ms);
         namespace.ledger.update_proposal(&mut proposal);
         namespace.journaled_backup.update_proposal(&mut proposal);
+        has_unlogged_change |= has_changed_jobs(&self.head.manifest, &proposal)
+            && !is_bug_planted("snapshot_in_one_manifest");
+        needs_both_objects |= has_unlogged_change;
+        self.must_detach |= has_unlogged_change;
         if is_bug_planted("gc_unpublished") {
             namespace.delete_tables_early(&update.removed_tables).await;
         }

@@ -16,6 +16,7 @@ mod sequencer_tests;
 mod state;
 mod term;
 mod term_clock;
+mod unlogged_changes;
 
 pub(crate) use committer::{Change, ChangeRequest};
 pub use confirmation::CommitWitnesses;

@@ -91,6 +91,13 @@ impl OwnSource {
         self.stream = Some(stream);
     }
 
+    /// Ends the open attachment, if there is one. A later write may open another.
+    pub fn request_detach(&self) {
+        if let Mode::Attached(membership) = &self.mode {
+            membership.request_end();
+        }
+    }
+
     /// Returns what the next swap must name if the stream has ended the membership.
     pub fn try_start_detach(&mut self) -> Option<EndedMembership> {
         let Mode::Attached(membership) = &self.mode else { return None };

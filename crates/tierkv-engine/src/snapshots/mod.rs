@@ -74,9 +74,7 @@ impl Namespace {
         match self.publish_snapshot(Barrier { id, expiry_ms: u64::MAX, ..Barrier::default() }).await
         {
             Err(EngineError::Conflict(_)) => Err(IngestError::SnapshotLimit),
-            // The second swap keeps the snapshot if the head is lost.
-            Ok(()) => Ok(self.publish_barrier().await?),
-            Err(error) => Err(error.into()),
+            result => Ok(result?),
         }
     }
 

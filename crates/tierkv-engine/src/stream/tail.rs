@@ -322,7 +322,8 @@ impl Engine {
     }
 
     /// Returns a commit sequence that the stored state of the namespace of `manifest` has reached. It
-    /// is below `known_sequence` only if `manifest` and its stream have no more commits.
+    /// is below `known_sequence` only if `manifest` and its attachment have no more commits, or if a
+    /// later manifest has opened another attachment.
     pub async fn read_commit_sequence(
         &self,
         manifest: &Manifest,
@@ -332,7 +333,9 @@ impl Engine {
         let attachment = manifest.get_open_attachment().filter(|_| sequence < known_sequence);
         let Some(attachment) = attachment else { return Ok(sequence) };
         let add_named_batches = |stream: &StreamManifest| {
-            let entry = stream.find_entry(manifest.namespace as NamespaceId);
+            // The batches of a later attachment must not make up for the swaps that `manifest` lacks.
+            let entry = (stream.find_entry(manifest.namespace as NamespaceId))
+                .filter(|entry| entry.attachment == attachment.number);
             sequence + entry.map_or(0, |entry| entry.last_batch.saturating_sub(manifest.last_batch))
         };
         let reader = self.get_log_reader();
