@@ -59,7 +59,7 @@ pub use membership::{
     ensure_no_node_runs, ensure_replacement_registered, forget_all_processes, forget_former_caches,
     forget_former_processes, forget_node, list_node_addresses, upgrade_cluster, wait_for_settings,
 };
-pub use ownership::ReplicaRoute;
+pub use ownership::{PeerRoute, ReplicaRoute};
 pub use statistics::ClusterStatistics;
 pub use status::{ClusterStatus, NamespaceStatus, NodeInfo, SlotRange, Topology};
 pub use transport::{

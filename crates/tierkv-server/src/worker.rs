@@ -148,7 +148,7 @@ impl Worker {
         let deadline = start_time + self.server.config.hold_timeout.get();
         // Boxed, so that this rare path does not enlarge the future of every request.
         match Box::pin(self.wait_for_route(namespace, deadline)).await {
-            Route::Moved(address) => Redirect::Moved(address),
+            Route::Moved(peer) => Redirect::Moved(peer.address),
             Route::Local(_) | Route::Pending | Route::Unavailable(_) => Redirect::TryAgain,
         }
     }

@@ -16,7 +16,7 @@ use tokio_util::task::TaskTracker;
 use super::{ClientState, ClientSupport};
 use crate::confirmation::{Route, Worker};
 use crate::membership::Member;
-use crate::ownership::LocalState;
+use crate::ownership::{LocalState, PeerRoute};
 use crate::transport::Body;
 
 /// How long an answer counts. Clients wait longer than this before they retry after a crash.
@@ -92,7 +92,7 @@ impl ClientSupport<'_> {
         let clients = self.0;
         loop {
             let route = worker.wait_for_route(namespace, deadline).await;
-            let Route::Moved(address) = &route else { return route };
+            let Route::Moved(PeerRoute { address, .. }) = &route else { return route };
             let version = clients.ownership.routes.get_version(namespace);
             let check_until_deadline = async {
                 while !has_owner_published(clients, namespace)

@@ -22,7 +22,7 @@ use super::entry_rounds::{EntryRounds, RemoteWitnesses, WitnessList};
 use super::progress::{Confirmation, ConfirmationQueue, ConfirmationState};
 use super::responder::receive_peer_datagrams;
 use crate::error::ClusterError;
-use crate::ownership::{Destination, LocalState, Ownership, ReplicaRoute};
+use crate::ownership::{Destination, LocalState, Ownership, PeerRoute, ReplicaRoute};
 
 /// How long a node holds a request for a namespace without an owner before it redirects to the
 /// successor. Nodes can briefly disagree about the successor, and clients follow few redirects.
@@ -39,8 +39,8 @@ const NO_ELIGIBLE_NODE: &str = "no node may own data: each is draining, has a sk
 #[derive(Clone)]
 pub enum Route {
     Local(NamespaceGuard),
-    /// `MOVED`, to this `host:port`.
-    Moved(Arc<str>),
+    /// `MOVED`, or forwarding, to this node.
+    Moved(PeerRoute),
     /// Ownership is changing: call [`Worker::wait_for_route`]. As its result, `TRYAGAIN`.
     Pending,
     /// `UNAVAILABLE`, with the reason. Only [`Worker::wait_for_route`] returns it.
@@ -157,7 +157,7 @@ impl RouteSnapshot {
     #[inline]
     pub fn find_owner_address(&self, namespace: NamespaceId) -> Option<&Arc<str>> {
         match &self.0[usize::from(namespace)].route {
-            Route::Moved(address) => Some(address),
+            Route::Moved(peer) => Some(&peer.address),
             _ => None,
         }
     }
@@ -367,8 +367,8 @@ impl Worker {
             };
             let (now, redirect_time) = (Instant::now(), deadline.min(start_time + delay));
             let final_route = routes.read(namespace, |entry| match (&entry.local, &entry.remote) {
-                (LocalState::Idle, Destination::Successor(address)) if now >= redirect_time => {
-                    Some(Route::Moved(address.clone()))
+                (LocalState::Idle, Destination::Successor(peer)) if now >= redirect_time => {
+                    Some(Route::Moved(peer.clone()))
                 }
                 _ if now < deadline => None,
                 (LocalState::Blocked(reason), _) => Some(Route::Unavailable(reason.clone())),
@@ -405,8 +405,9 @@ impl WorkerState {
                 })))
             }
             // The copy keeps the reference count local to this worker.
-            (LocalState::Idle, Destination::Owner(address))
-            | (LocalState::Redirecting(address), _) => Route::Moved(Arc::from(&**address)),
+            (LocalState::Idle, Destination::Owner(peer)) | (LocalState::Redirecting(peer), _) => {
+                Route::Moved(PeerRoute { address: Arc::from(&*peer.address), ..*peer })
+            }
             _ => Route::Pending,
         })
     }

@@ -52,10 +52,10 @@ impl LinkSupport<'_> {
         LinkIdentity::from_member(&self.0.get_local_member())
     }
 
-    /// Returns the live peer whose client address is `address`.
-    pub fn find_peer(self, address: &str) -> Option<LinkPeer> {
-        let peers = self.0.list_peers(|peer| peer.is_live() && peer.address == address);
-        peers.first().map(|peer| self.create_link_peer(peer))
+    /// Returns the current process of the node `node_key`, if that is live.
+    pub fn find_peer(self, node_key: u64) -> Option<LinkPeer> {
+        let peer = self.0.get_member(node_key).filter(|peer| peer.is_live())?;
+        Some(self.create_link_peer(&peer))
     }
 
     /// Returns the process, unless it is unknown or that incarnation was declared failed.

@@ -15,7 +15,7 @@ use super::evidence::get_named_owner;
 use super::owned::OwnedNamespace;
 use super::purge::Purger;
 use super::revocation::RevocationBlocked;
-use super::routing::LocalState;
+use super::routing::{LocalState, PeerRoute};
 use super::state::Ownership;
 use super::terms::find_live_member;
 use super::witness::HeadError;
@@ -467,7 +467,7 @@ impl NamespaceManager {
         {
             self.ownership
                 .routes
-                .set_local(self.namespace, LocalState::Redirecting(owner.address.as_str().into()));
+                .set_local(self.namespace, LocalState::Redirecting(PeerRoute::from_member(&owner)));
         }
     }
 

@@ -28,8 +28,8 @@ pub(crate) use self::revocation::{MAX_CLOCK_LEAD, end_term};
 pub(crate) use self::rollback::{
     load_sequences, restore_sequences, save_sequences, save_sequences_periodically,
 };
-pub use self::routing::ReplicaRoute;
 pub(crate) use self::routing::{Destination, LocalState};
+pub use self::routing::{PeerRoute, ReplicaRoute};
 pub(crate) use self::standby::warm_standbys;
 pub(crate) use self::state::Ownership;
 pub(crate) use self::supervisor::{manage_namespaces, update_destinations};

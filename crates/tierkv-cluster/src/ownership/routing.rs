@@ -8,6 +8,21 @@ use tierkv_format::NamespaceId;
 use tokio::sync::{Notify, watch};
 
 use super::owned::OwnedNamespace;
+use crate::membership::Member;
+
+/// Another node. Several may advertise one `address`, so a link is chosen by `node_key`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PeerRoute {
+    pub node_key: u64,
+    /// The `host:port` that a redirect names.
+    pub address: Arc<str>,
+}
+
+impl PeerRoute {
+    pub(super) fn from_member(member: &Member) -> Self {
+        Self { node_key: member.key, address: member.address.as_str().into() }
+    }
+}
 
 /// What this node is doing with a namespace.
 #[derive(Clone, Default)]
@@ -19,17 +34,17 @@ pub(crate) enum LocalState {
     /// This node should own it, and cannot for the given reason.
     Blocked(Arc<str>),
     /// This node cannot reach the owner, but the store shows that the owner is running.
-    Redirecting(Arc<str>),
+    Redirecting(PeerRoute),
     Serving(Arc<OwnedNamespace>),
 }
 
 /// Where the view and the placement send a namespace's requests.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub(crate) enum Destination {
-    /// The address of another, live node that owns it.
-    Owner(Arc<str>),
-    /// The address of another node that should take it over.
-    Successor(Arc<str>),
+    /// Another, live node that owns it.
+    Owner(PeerRoute),
+    /// Another node that should take it over.
+    Successor(PeerRoute),
     #[default]
     ThisNode,
     NoEligibleNode,
@@ -39,8 +54,7 @@ pub(crate) enum Destination {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ReplicaRoute {
     Local,
-    /// The address that a redirect to that node would name.
-    Remote(Arc<str>),
+    Remote(PeerRoute),
 }
 
 #[derive(Default)]

@@ -10,7 +10,7 @@ use tierkv_runtime::TaskClass;
 
 use super::acquisition;
 use super::acquisition::is_responsible;
-use super::routing::{Destination, ReplicaRoute};
+use super::routing::{Destination, PeerRoute, ReplicaRoute};
 use super::state::Ownership;
 use crate::hash::NodeKey;
 use crate::placement::Layout;
@@ -33,20 +33,20 @@ fn find_replica(ownership: &Ownership, namespace: NamespaceId) -> Option<Replica
         return Some(ReplicaRoute::Local);
     }
     let is_routable = ownership.membership.can_route_to(member);
-    is_routable.then(|| ReplicaRoute::Remote(member.address.as_str().into()))
+    is_routable.then(|| ReplicaRoute::Remote(PeerRoute::from_member(member)))
 }
 
 fn find_destination(ownership: &Ownership, layout: &Layout, namespace: NamespaceId) -> Destination {
     let view = ownership.membership.lock_view();
-    let find_address = |key: Option<NodeKey>| {
+    let find_route = |key: Option<NodeKey>| {
         let member = view.get_member(key.filter(|key| *key != ownership.node.key)?)?;
-        ownership.membership.can_route_to(member).then(|| Arc::from(member.address.as_str()))
+        ownership.membership.can_route_to(member).then(|| PeerRoute::from_member(member))
     };
     let target = layout.get_target(namespace);
-    if let Some(address) = find_address(view.get_owner(namespace)) {
-        Destination::Owner(address)
-    } else if let Some(address) = find_address(target) {
-        Destination::Successor(address)
+    if let Some(route) = find_route(view.get_owner(namespace)) {
+        Destination::Owner(route)
+    } else if let Some(route) = find_route(target) {
+        Destination::Successor(route)
     } else if target.is_some() {
         Destination::ThisNode
     } else {

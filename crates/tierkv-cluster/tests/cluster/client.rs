@@ -117,7 +117,7 @@ impl TestCluster {
                         Some(reply) => return reply,
                         None => sleep(Duration::from_millis(1)).await,
                     },
-                    Route::Moved(address) => return Reply::Moved(parse_node_index(&address)),
+                    Route::Moved(peer) => return Reply::Moved(parse_node_index(&peer.address)),
                     Route::Pending => return Reply::TryAgain,
                     Route::Unavailable(reason) => return Reply::Unavailable(reason.to_string()),
                 }

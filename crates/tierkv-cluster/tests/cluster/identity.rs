@@ -121,7 +121,7 @@ async fn nodes_on_a_copy_of_the_bucket_never_route_to_the_original() {
                 assert!(owners.all(|owner| parse_node_index(&owner.node_id) >= 10));
                 for route in (0..9).map(|namespace| node.worker.get_route(namespace)) {
                     assert!(
-                        !matches!(route, Route::Moved(address) if parse_node_index(&address) < 10)
+                        !matches!(route, Route::Moved(peer) if parse_node_index(&peer.address) < 10)
                     );
                 }
             }

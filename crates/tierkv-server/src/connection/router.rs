@@ -208,7 +208,7 @@ impl Router {
         self.wait = None;
         Some(match (redirect, self.worker.routes.get_route(namespace)) {
             (Redirect::TryAgain, _) => Redirect::TryAgain,
-            (_, Route::Moved(address)) => Redirect::Moved(address),
+            (_, Route::Moved(peer)) => Redirect::Moved(peer.address),
             (Redirect::Moved(address) | Redirect::StaleMoved(address), _) => {
                 record_probe("server.stale_redirect_repeated");
                 Redirect::StaleMoved(address.clone())
@@ -229,11 +229,11 @@ impl Router {
         let is_late =
             |deadline| Instant::now() >= deadline || self.late_namespaces.contains(&namespace);
         let failure = match (route, self.wait_results.get(&namespace)) {
-            (Route::Moved(address), Some(Failure::Redirect(Redirect::Moved(_)))) => {
-                Failure::Redirect(Redirect::Moved(address))
+            (Route::Moved(peer), Some(Failure::Redirect(Redirect::Moved(_)))) => {
+                Failure::Redirect(Redirect::Moved(peer.address))
             }
-            (Route::Moved(address), None) if is_bug_planted("unchecked_first_redirect") => {
-                Failure::Redirect(Redirect::Moved(address))
+            (Route::Moved(peer), None) if is_bug_planted("unchecked_first_redirect") => {
+                Failure::Redirect(Redirect::Moved(peer.address))
             }
             (_, Some(failure)) => failure.clone(),
             (_, None) if read_deadline.is_some_and(is_late) => {
@@ -340,7 +340,7 @@ impl Router {
         self.has_wait_timed_out |= matches!(route, Route::Pending | Route::Unavailable(_));
         let failure = match route {
             Route::Local(_) => return true,
-            Route::Moved(address) => Failure::Redirect(Redirect::Moved(address)),
+            Route::Moved(peer) => Failure::Redirect(Redirect::Moved(peer.address)),
             // Clients repeat a command after TRYAGAIN, which adds load while the takeover needs the store.
             Route::Pending if self.worker.server.engine.get_store().is_overloaded() => {
                 Failure::unavailable("the takeover of this slot waits for an overloaded store")

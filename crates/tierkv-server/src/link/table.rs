@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tierkv_cluster::PeerRoute;
 use tierkv_runtime::TaskClass;
 
 use super::driver::{DriverQueue, LinkWaker};
@@ -15,8 +16,8 @@ const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(crate) struct LinkTable {
-    /// By the client address with which routes name a node.
-    links: BTreeMap<Arc<str>, Arc<Link>>,
+    /// By node key.
+    links: BTreeMap<u64, Arc<Link>>,
     driver_queue: Arc<DriverQueue>,
 }
 
@@ -25,22 +26,22 @@ impl LinkTable {
         self.driver_queue.clone()
     }
 
-    /// Returns the link to the node with the client address `address`, and opens one if needed.
+    /// Returns the link to the node of `route`, and opens one if needed.
     /// Returns `None` if that node is not live, or if a link to it has just failed.
-    pub fn get_link(&mut self, worker: &Worker, address: &str) -> Option<Arc<Link>> {
+    pub fn get_link(&mut self, worker: &Worker, route: &PeerRoute) -> Option<Arc<Link>> {
         let is_recent = |link: &Link| link.creation_time.elapsed() < RECONNECT_INTERVAL;
-        match self.links.get(address) {
+        match self.links.get(&route.node_key) {
             Some(link) if !link.is_closed() => return Some(link.clone()),
             Some(link) if is_recent(link) => return None,
             _ => {}
         }
         let server = &worker.server;
-        let peer = server.cluster.get_link_support().find_peer(address)?;
+        let peer = server.cluster.get_link_support().find_peer(route.node_key)?;
         let link = Arc::new(Link::new(worker, peer, LinkWaker::new(self.get_driver_queue())));
         let end = OutboundEnd::new(server.clone(), link.clone(), peer);
         server.env.spawn_detached(TaskClass::Current, end.establish_link());
         self.links.retain(|_, link| !link.is_closed() || is_recent(link));
-        self.links.insert(address.into(), link.clone());
+        self.links.insert(route.node_key, link.clone());
         Some(link)
     }
 }

@@ -41,6 +41,8 @@ pub struct Deployment {
     pub namespace_count: u16,
     pub features: FeatureSet,
     pub has_standbys: bool,
+    /// All nodes advertise the direct address of node 0.
+    pub has_equal_addresses: bool,
     pub row_cache_bytes: usize,
     pub disk_cache_bytes: u64,
     /// Replaces that of `server_config`. It is on, because most tests write to an owner.
@@ -64,6 +66,7 @@ impl Default for Deployment {
             namespace_count: NAMESPACE_COUNT,
             features: FeatureSet::SUPPORTED,
             has_standbys: true,
+            has_equal_addresses: false,
             row_cache_bytes: 64 << 20,
             disk_cache_bytes: 0,
             direct_writes: true,
@@ -96,7 +99,8 @@ impl Deployment {
         );
         let row_cache = RowCache::new(&env, self.row_cache_bytes);
         let engine = Engine::new(tree_context, row_cache, record, self.engine_config.clone());
-        let address = format!("127.0.0.1:{}", 7000 + index);
+        let address =
+            format!("127.0.0.1:{}", 7000 + if self.has_equal_addresses { 0 } else { index });
         let peer_address = SocketAddr::from(([127, 0, 0, 1], 8000 + index));
         let mut config = ClusterConfig::new(format!("node-{index}"), &address, peer_address);
         config.standby_interval.take_if(|_| !self.has_standbys);

@@ -115,3 +115,16 @@ async fn info_counts_the_keys_that_the_port_serves() {
     assert!(client.call("INFO keyspace").await.contains(&format!("db0:keys={expected_count},")));
     assert!(start_time.elapsed() < Duration::from_millis(300));
 }
+
+#[tokio::test(start_paused = true)]
+async fn nodes_with_equal_direct_addresses_forward_to_each_other() {
+    let deployment = Deployment { has_equal_addresses: true, ..Deployment::default() };
+    let nodes = deployment.start_nodes::<3>().await;
+    for (index, entry_node) in nodes.iter().enumerate() {
+        let mut client = entry_node.connect_to_port(Port::Proxy);
+        for owner in &nodes {
+            let reply = client.call(&format!("INCR {}", owner.find_owned_key())).await;
+            assert_eq!(reply, format!(":{}", index + 1));
+        }
+    }
+}

@@ -32,7 +32,9 @@ fn reads_have_no_gap_from_the_death_of_the_owner_to_the_takeover() {
         stage.write_keys([0; 3]).await;
         let entry = stage.others.iter().copied().find(|index| *index != replica).unwrap();
         let worker = world.get_process(entry).get_node().unwrap().cluster.create_worker().unwrap();
-        let expected_route = ReplicaRoute::Remote(format!("{}:7000", get_node_id(replica)).into());
+        let expected_route = worker.get_replica_route(0).unwrap();
+        let address = format!("{}:7000", get_node_id(replica));
+        assert!(matches!(&expected_route, ReplicaRoute::Remote(peer) if *peer.address == address));
         world.kill_node(stage.owner);
         world.backend.set_faults([Fault::Unavailable.into()]);
         let outage_end = Instant::now() + 5 * SECOND;

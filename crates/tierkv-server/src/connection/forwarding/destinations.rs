@@ -134,14 +134,14 @@ impl Environment<Part> for NodeEnvironment<'_> {
         let index = match self.find_cached_link(namespace) {
             Some(index) => index,
             None => match worker.routes.get_route_in_batch(&mut self.routes, namespace) {
-                Route::Moved(address) => {
-                    let link = worker
-                        .links
-                        .lock()
-                        .get_link(worker, &address)
-                        .ok_or(Refusal::Unreachable)?;
-                    let cached =
-                        CachedLink { address, link_id: link.id, link: Arc::downgrade(&link) };
+                Route::Moved(peer) => {
+                    let link =
+                        worker.links.lock().get_link(worker, &peer).ok_or(Refusal::Unreachable)?;
+                    let cached = CachedLink {
+                        address: peer.address,
+                        link_id: link.id,
+                        link: Arc::downgrade(&link),
+                    };
                     self.cached_links[usize::from(namespace)] = Some(cached);
                     self.use_link(link)
                 }

@@ -33,7 +33,7 @@ pub(super) async fn wait_until_settled(
     let settle_namespace = |(namespace, (epoch, slot)): (NamespaceId, (u64, u16))| async move {
         while links.get_epoch(namespace) <= epoch {
             let link = match worker.routes.get_route(namespace) {
-                Route::Moved(address) => worker.links.lock().get_link(worker, &address),
+                Route::Moved(peer) => worker.links.lock().get_link(worker, &peer),
                 Route::Local(guard) => {
                     links.record_epoch(namespace, guard.get_namespace().get_epoch());
                     None

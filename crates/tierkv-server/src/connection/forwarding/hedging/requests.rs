@@ -102,8 +102,8 @@ impl<'a> Plan<'a> {
         let (worker, route) = (self.worker, self.worker.routes.get_replica_route(namespace));
         let replica = route.and_then(|route| match route {
             ReplicaRoute::Local => Some(Replica::Local),
-            ReplicaRoute::Remote(address) => {
-                let link = worker.links.lock().get_link(worker, &address)?;
+            ReplicaRoute::Remote(peer) => {
+                let link = worker.links.lock().get_link(worker, &peer)?;
                 let is_usable = link.version == LinkVersion::Current
                     && get_link_status(&link, self.delay, self.now) < OwnerStatus::Absent;
                 is_usable.then_some(Replica::Remote(link))
