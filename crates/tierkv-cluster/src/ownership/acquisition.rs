@@ -9,7 +9,7 @@ use tierkv_engine::{Activation, EngineError, ForeignCache, Head, WarmUpRole};
 use tierkv_format::{FeatureSet, Manifest, NamespaceId};
 use tierkv_runtime::TaskClass;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout_at};
 
 use super::evidence::get_named_owner;
 use super::owned::OwnedNamespace;
@@ -126,7 +126,12 @@ pub(super) async fn manage_namespace(ownership: Arc<Ownership>, namespace: Names
         let change = ownership
             .placement
             .wait_for_layout(|_| get_ownership_hint(&ownership, namespace) != hint);
-        retry_delay = match timeout(ownership.node.env.apply_jitter(retry_delay), change).await {
+        let mut retry_time = Instant::now() + ownership.node.env.apply_jitter(retry_delay);
+        // Requests are held during the reclaim delay, so the backoff must not lengthen it.
+        if manager.earliest_claim_time > Instant::now() {
+            retry_time = retry_time.min(manager.earliest_claim_time);
+        }
+        retry_delay = match timeout_at(retry_time, change).await {
             Ok(_) => FIRST_RETRY_DELAY,
             Err(_) => (retry_delay * 2).min(MAX_RETRY_DELAY),
         };

@@ -197,3 +197,31 @@ async fn deleted_snapshot_stays_deleted_after_the_loss_of_the_head() {
         assert!(does_deleted_snapshot_return().await);
     }
 }
+
+/// Returns whether an owner answers a read through a new witness alone, while one manifest object still
+/// names the former witnesses. A successor that finds only that object revokes none of the new ones.
+async fn does_new_witness_confirm_before_both_objects_name_it() -> bool {
+    let (cluster, namespace) = start_idle_cluster(3, false).await;
+    cluster.shut_down_node(1).await;
+    sleep(10 * SECOND).await;
+    let (owner, store) = (cluster.get_node(0), cluster.backend.create_store(&cluster.env));
+    let keys = find_pair(&cluster, namespace, false).await;
+    let refuse_upload = FaultRule::new(Fault::Unavailable).with_method(Method::Put);
+    owner.store_client.set_client_faults([refuse_upload.with_key(&keys[0])]);
+    cluster.start_node(1).await;
+    sleep(3 * SECOND).await;
+    let head = read_head(&store, namespace).await.unwrap();
+    assert_ne!(head.manifest.witness_processes, head.other.manifest.unwrap().witness_processes);
+    cluster.network.partition(&list_peer_addresses([2]), &list_peer_addresses(0..2));
+    cluster.start_store_outage();
+    cluster.send_request(0, namespace, Request::Get).await == Reply::Value(Some(2))
+}
+
+#[tokio::test(start_paused = true)]
+async fn former_witnesses_count_until_both_objects_name_the_new_ones() {
+    assert!(!does_new_witness_confirm_before_both_objects_name_it().await);
+    if cfg!(debug_assertions) {
+        tierkv_runtime::instrument::plant_bug(Some("witnesses_in_one_manifest"));
+        assert!(does_new_witness_confirm_before_both_objects_name_it().await);
+    }
+}

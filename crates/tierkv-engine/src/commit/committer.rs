@@ -200,6 +200,10 @@ impl Committer {
             && !is_bug_planted("ingest_in_one_manifest");
         has_unlogged_change |=
             requests.iter().any(|request| matches!(request.change, Change::DropPrefix { .. }));
+        // If the head is lost, a successor revokes the witnesses that the other object names (R2).
+        needs_both_objects |=
+            requests.iter().any(|request| matches!(request.change, Change::Witnesses(_)))
+                && !is_bug_planted("witnesses_in_one_manifest");
         proposal.set_tree(tree.get_manifest());
         for log in &logs {
             assert_eq!(proposal.get_open_attachment(), None, "{proposal:?} commits a batch itself");

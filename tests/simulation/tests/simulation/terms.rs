@@ -180,12 +180,17 @@ fn replica_refuses_once_it_has_ended_the_term() {
 fn replaced_witnesses_confirm_no_replica_read() {
     async fn run(world: Arc<World>) {
         let (mut stage, replica) = start_term(&world).await;
+        let owner = world.get_process(stage.owner).get_node().unwrap().cluster.clone();
+        let count_changes = || owner.get_statistics().witness_changes_total;
         for witness in list_other_witnesses(&world, replica).into_iter().take(2) {
             let others = (0..world.machines.len()).filter(|index| *index != witness);
+            let change_count = count_changes();
             stage.partition(&[witness], &Vec::from_iter(others));
+            // The head shows a change one swap before the owner stops asking the former set (R2).
             world
                 .wait_until("the witness change", || {
                     !list_other_witnesses(&world, replica).contains(&witness)
+                        && count_changes() > change_count
                 })
                 .await;
         }
