@@ -20,8 +20,7 @@ def check_writes_resume(
     check_promise(time.monotonic() < deadline, f"no write succeeded within {timeout} s")
 
 
-@pytest.mark.known_bug("0.3/cluster-11")
-def test_known_bug_isolated_node_fails_over_beside_dead_entry_nodes(
+def test_isolated_node_fails_over_beside_dead_entry_nodes(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     deployment.enable_firewall()

@@ -43,6 +43,12 @@ pub(super) async fn write_challenge(
     Ok(update_registration(env, store, node_id, None, decide).await?.content)
 }
 
+/// Returns whether `member` counts in the majorities of P3. A failed one does, or every minority
+/// would become a majority.
+fn is_counted(member: &Member) -> bool {
+    !member.is_terminated() && !member.is_entry_only
+}
+
 impl Membership {
     /// Returns whether `peer` answers through the store, or `None` if this node cannot ask it.
     pub async fn challenge_peer(&self, peer: &Member) -> Option<bool> {
@@ -67,18 +73,18 @@ impl Membership {
     pub(super) fn expects_challenge(&self) -> bool {
         let view = self.lock_view();
         view.has_failure_within(4 * SHORT_CHALLENGE_WINDOW)
-            && view.count_members(|member| member.is_failed) * PARTITION_DIVISOR
-                >= view.count_members(|member| !member.is_terminated())
+            && view.count_members(|member| member.is_failed && !member.is_entry_only)
+                * PARTITION_DIVISOR
+                >= view.count_members(is_counted)
     }
 
-    /// Returns whether this node and the peers that it reaches are no majority, and `peer` still runs (P3).
+    /// Returns whether this node and the storage nodes that it reaches are no majority, and `peer` still runs (P3).
     /// A node that reaches no peer is isolated instead.
     pub async fn is_cut_off_from(&self, peer: &Member) -> bool {
         if peer.is_terminated() || self.list_peers(Member::is_live).is_empty() {
             return false;
         }
-        let members =
-            self.node.sample(self.list_peers(|member| !member.is_terminated()), PING_LIMIT);
+        let members = self.node.sample(self.list_peers(is_counted), PING_LIMIT);
         let pings: FuturesUnordered<_> = (members.iter())
             .map(|member| self.transport.ping(member, self.transport.get_probe_attempts()).boxed())
             .collect();
@@ -87,7 +93,11 @@ impl Membership {
             count => count.div_ceil(2),
         };
         let reply_count = pings.filter_map(std::future::ready).take(majority_count).count().await;
-        if !(1..majority_count).contains(&reply_count) {
+        let reaches_entry_node = || {
+            !self.is_isolated()
+                && !self.list_peers(|other| other.is_live() && other.is_entry_only).is_empty()
+        };
+        if reply_count >= majority_count || (reply_count == 0 && !reaches_entry_node()) {
             return false;
         }
         // Half of the nodes also remain after the loss of one of two zones, which must fail over quickly.

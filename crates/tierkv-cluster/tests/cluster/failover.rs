@@ -277,3 +277,36 @@ async fn node_that_was_isolated_replaces_its_failed_successor_within_two_seconds
         assert!(duration < 2 * SECOND, "seed {seed}: {duration:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn dead_entry_only_nodes_delay_no_failover() {
+    for is_killed in [false, true] {
+        let mut cluster = TestCluster::create(1, 9).await;
+        cluster.configure_node = |index, config| config.entry_only = index >= 3;
+        cluster.start_nodes(0..6).await;
+        (3..6).for_each(|index| cluster.kill_node(index));
+        sleep(10 * SECOND).await;
+        match is_killed {
+            true => cluster.kill_node(0),
+            false => {
+                cluster.network.partition(&list_peer_addresses([0]), &list_peer_addresses(1..6))
+            }
+        }
+        let count_owned = |index| cluster.list_owned_namespaces(index).len();
+        let duration = wait_until("the failover", || count_owned(1) + count_owned(2) == 9).await;
+        assert!(duration <= 2 * SECOND, "is_killed: {is_killed}, {duration:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn storage_node_that_reaches_only_entry_only_nodes_takes_no_namespace() {
+    let mut cluster = TestCluster::create(1, 9).await;
+    cluster.configure_node = |index, config| config.entry_only = index >= 3;
+    cluster.start_nodes(0..6).await;
+    sleep(5 * SECOND).await;
+    let takeover_count = cluster.get_node(0).cluster.get_statistics().takeovers_total;
+    cluster.network.partition(&list_peer_addresses([0, 3, 4, 5]), &list_peer_addresses(1..3));
+    sleep(30 * SECOND).await;
+    assert_eq!(cluster.get_node(0).cluster.get_statistics().takeovers_total, takeover_count);
+    assert_eq!(cluster.list_owned_namespaces(1).len() + cluster.list_owned_namespaces(2).len(), 9);
+}
