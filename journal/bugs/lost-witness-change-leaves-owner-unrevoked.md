@@ -3,7 +3,7 @@
 - ID: 0.3/core-1
 - State: fixed
 - Found by: an independent model tester of the core
-- Test: `former_witnesses_count_until_both_objects_name_the_new_ones` in `crates/tierkv-cluster/tests/cluster/lost_heads.rs`
+- Test: `former_witnesses_count_until_both_objects_name_the_new_ones` in `crates/tierkv-cluster/tests/cluster/lost_heads.rs`; `WitnessesInOneManifest` in the model `lost heads`
 
 ## Symptom
 

@@ -3,6 +3,9 @@
 //! Process 0 is the owner. It acknowledges one write after two swaps, as it does without witnesses
 //! (M4). Process 1 is its successor. An object with a flipped bit keeps its ETag, so it counts as intact.
 //!
+//! The write may also be a change of witnesses (R2). The owner then stops asking the former set, and a
+//! successor whose head lacks the change revokes only that set.
+//!
 //! No loss follows that of a claim between its check and the activation. If the activation were lost
 //! too, the owner's two swaps would succeed by M3 alone, as after two torn uploads.
 
@@ -16,6 +19,7 @@ pub enum Defect {
     OwnNonceIsProof,
     RestoreInRelease,
     RestoreInHandover,
+    WitnessesInOneManifest,
 }
 
 pub const DEFECTS: &[Defect] = &[
@@ -25,6 +29,7 @@ pub const DEFECTS: &[Defect] = &[
     Defect::OwnNonceIsProof,
     Defect::RestoreInRelease,
     Defect::RestoreInHandover,
+    Defect::WitnessesInOneManifest,
 ];
 
 const MAX_LOSS_COUNT: u8 = 3;
@@ -291,7 +296,9 @@ impl Protocol for LostHeads {
     }
 
     fn find_violation(&self, state: &State) -> Option<&'static str> {
-        let lacks_write = state.owner == OwnerPhase::Acknowledged
+        let is_in_effect = state.owner == OwnerPhase::Acknowledged
+            || (state.parent.has_write && self.has_defect(Defect::WitnessesInOneManifest));
+        let lacks_write = is_in_effect
             && state.successor == SuccessorPhase::Serving
             && !state.successor_head.has_write;
         find_first_violation([
