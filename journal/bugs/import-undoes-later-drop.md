@@ -1,9 +1,9 @@
 # `import --undo-flushall` undid a drop that followed its start
 
 - ID: 0.3/leads-4
-- State: fixed, with the two limits below
+- State: fixed; open with `--replace-concurrent-writes`
 - Found by: an independent model tester who followed the leads of other reports
-- Test: `undo_flushall_undoes_no_drop_or_flushall_after_the_start` in `crates/tierkv/tests/process/bulk/resuming.rs`
+- Test: `undo_flushall_undoes_no_drop_or_flushall_after_the_start` in `crates/tierkv/tests/process/bulk/resuming.rs`; for the open part, `test_known_bug_import_that_replaces_concurrent_writes_undoes_no_later_drop` in `tests/known_bugs/test_import_order.py`
 
 ## Symptom
 

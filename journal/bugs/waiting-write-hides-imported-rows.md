@@ -1,9 +1,9 @@
 # An `INDETERMINATE` write applied after a later bulk import or restore
 
 - ID: 0.3/restore-12
-- State: fixed for a write that still waits for its rows when the tool reaches the owner
+- State: fixed for a write that still waits for its rows when the tool reaches the owner; otherwise open
 - Found by: an independent model tester of snapshots, drops and imports
-- Test: `step_discards_an_abandoned_write` in `crates/tierkv-engine/tests/engine/waiting_requests.rs`
+- Test: `step_discards_an_abandoned_write` in `crates/tierkv-engine/tests/engine/waiting_requests.rs`; for the open part, `test_known_bug_bulk_import_replaces_an_earlier_write_that_is_still_queued` in `tests/known_bugs/test_import_order.py`
 
 ## Symptom
 
