@@ -40,7 +40,7 @@ fn flatten_reply(reply: &Reply) -> FlatReply {
     })
 }
 
-fn check_error(world: &World, tag: u64, start_us: u64, message: &str) {
+pub fn check_error(world: &World, tag: u64, start_us: u64, message: &str) {
     let slot = get_slot(format!("t{tag}").as_bytes());
     let ranges = [get_slot_positions(slot..=slot)];
     if message.starts_with("APPLIED") {

@@ -4,6 +4,7 @@
 #![forbid(unsafe_code)]
 
 pub mod abandonment;
+pub mod all_features;
 pub mod backups;
 pub mod client;
 mod collections;

@@ -212,6 +212,9 @@ impl Writer {
     /// Discards the abandoned requests that wait now, and returns once the others are evaluated (W12).
     /// It does not wait for later requests, and must not be called during a pause of the caller's own.
     pub async fn end_waiting_requests(self: &Arc<Self>) {
+        if is_bug_planted("step_overtakes_waiting_request") {
+            return;
+        }
         let mut end_receivers = Vec::new();
         {
             let state = &mut *self.lock_in_order();
@@ -228,10 +231,8 @@ impl Writer {
             }
             self.finish_all_loads(state);
         }
-        if !is_bug_planted("step_overtakes_waiting_request") {
-            for mut receiver in end_receivers {
-                let _ = receiver.changed().await;
-            }
+        for mut receiver in end_receivers {
+            let _ = receiver.changed().await;
         }
     }
 

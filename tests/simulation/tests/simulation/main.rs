@@ -5,6 +5,7 @@
 #![recursion_limit = "256"]
 
 mod abandoned_writes;
+mod all_features;
 mod backups;
 mod clocks;
 mod collections;

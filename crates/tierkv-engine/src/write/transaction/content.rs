@@ -101,6 +101,9 @@ impl Content {
         let (base, patch) = match self {
             Self::Record(_) | Self::Row(_) => return self.view().to_record(),
             Self::Patched(base, patch) => (base, patch),
+            Self::Previewed(_) if is_bug_planted("journal_omits_last_patch") => {
+                return self.view().to_record();
+            }
             Self::Previewed(preview) => (&preview.base, &preview.patch),
         };
         base.view().to_record().apply_patch(patch)
