@@ -8,8 +8,7 @@ from deployment import Deployment, check_promise
 from tools.launcher import wait_until
 
 
-@pytest.mark.known_bug("0.3/restore-12")
-def test_known_bug_bulk_import_replaces_an_earlier_write_that_is_still_queued(
+def test_bulk_import_fails_or_replaces_an_earlier_write_that_is_still_queued(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     client = deployment.create_cluster()

@@ -22,6 +22,8 @@ struct VisibleBatch {
     namespace: NamespaceId,
     number: u64,
     visible_time: Instant,
+    /// The earliest time at which one of its writes can have got `INDETERMINATE`.
+    timeout_time: Option<Instant>,
     positions: Arc<[Position]>,
     /// The keys that only rows of tracked imports wrote. They are not in `positions`.
     imported_positions: Box<[Position]>,
@@ -84,6 +86,7 @@ impl RecentBatches {
         &self,
         namespace: NamespaceId,
         number: u64,
+        timeout_time: Option<Instant>,
         positions: Arc<[Position]>,
         imported_positions: Box<[Position]>,
         expiry_times_ms: Box<[(Position, u64)]>,
@@ -93,6 +96,7 @@ impl RecentBatches {
             namespace,
             number,
             visible_time: Instant::now(),
+            timeout_time,
             positions,
             imported_positions,
             expiry_times_ms,
@@ -141,6 +145,14 @@ impl Namespace {
         if ingest.ignores_drops && self.may_be_cleared_since(since_uptime) {
             return Err(IngestError::UnknownWrites("a drop or a FLUSHALL may have run"));
         }
+        // A restore reports the keys that such a write keeps, but an import would count their rows.
+        if ingest.snapshot_batch.is_none()
+            && self.has_late_write(since_uptime, ingest.barrier_batch)
+        {
+            return Err(IngestError::UnknownWrites(
+                "an earlier write that may have timed out has applied",
+            ));
+        }
         self.collect_recent_items(
             since_uptime,
             ingest.barrier_batch,
@@ -149,10 +161,22 @@ impl Namespace {
         )
     }
 
+    fn convert_uptime(&self, uptime: Duration) -> Instant {
+        self.engine.recent_batches.start_time + uptime.min(self.get_uptime())
+    }
+
+    /// Returns whether a write through `last_batch` may have timed out before `uptime`, and became visible later.
+    fn has_late_write(&self, uptime: Duration, last_batch: u64) -> bool {
+        let time = self.convert_uptime(uptime);
+        let list_times = |batch: &VisibleBatch| Vec::from_iter(batch.timeout_time);
+        let times = self.engine.recent_batches.collect_items(self.id, time, last_batch, list_times);
+        times.into_iter().flatten().any(|timeout_time| timeout_time < time)
+    }
+
     /// Returns whether a drop may have held writes, or a FLUSHALL become visible, from `since_uptime` on.
     pub fn may_be_cleared_since(&self, since_uptime: Duration) -> bool {
         let recent_batches = &self.engine.recent_batches;
-        let since_time = recent_batches.start_time + since_uptime.min(self.get_uptime());
+        let since_time = self.convert_uptime(since_uptime);
         let has_clear = self.get_published().tree.cleared_through_batch.is_some_and(|batch| {
             let numbers = recent_batches
                 .collect_items(self.id, since_time, batch + 1, |each| vec![each.number]);
@@ -222,6 +246,7 @@ mod tests {
             recent_batches.add_batch(
                 namespace,
                 number,
+                None,
                 positions.into(),
                 Box::default(),
                 Box::default(),
@@ -232,7 +257,7 @@ mod tests {
         assert_eq!(list_positions(times[1], 3), Some(vec![12, 14, 10]));
         // This leaves room for exactly one batch of two positions.
         let positions = vec![2; (1000 - 4 * size_of::<VisibleBatch>()) / size_of::<Position>() - 2];
-        recent_batches.add_batch(1, 2, positions.into(), Box::default(), Box::default());
+        recent_batches.add_batch(1, 2, None, positions.into(), Box::default(), Box::default());
         assert_eq!(list_positions(times[0], 3), None);
         assert_eq!(list_positions(times[3], 3), Some(vec![12, 14]));
     }

@@ -422,7 +422,11 @@ impl Writer {
                 Err(error) => Some(error.into()),
             };
             if let Some(evaluation) = evaluation {
-                let _ = waiting.sender.send(evaluation);
+                if let Err(Evaluation { batch, may_apply: true, .. }) =
+                    waiting.sender.send(evaluation)
+                {
+                    state.abandoned_batch = state.abandoned_batch.max(batch);
+                }
             } else {
                 waiting.reservation.force_grow(reserved_bytes);
                 waiting.loaded_key_count = 0;

@@ -74,6 +74,8 @@ pub(super) struct WriteState {
     pub queued_expiries: QueuedExpiries,
     /// The batch of the last FLUSHALL while that is unpublished.
     pub queued_clear_batch: Option<u64>,
+    /// The last batch with a request whose ticket was dropped before its evaluation.
+    pub abandoned_batch: u64,
 }
 
 impl WriteState {
@@ -118,6 +120,7 @@ impl Writer {
             ),
             queued_expiries: QueuedExpiries::default(),
             queued_clear_batch: None,
+            abandoned_batch: 0,
         };
         let (batch_end, deferred, has_deferred, horizon_wakeup) = Default::default();
         let inputs = InputReader::new(context.rows.clone());
@@ -416,6 +419,7 @@ impl Writer {
         self.context.engine.recent_batches.add_batch(
             namespace,
             number,
+            self.find_timeout_time(&state, &batch),
             positions,
             imported_positions,
             batch.list_expiry_times(),
@@ -428,6 +432,19 @@ impl Writer {
         state.queued_clear_batch.take_if(|batch| *batch <= number);
         drop(state);
         self.context.progress.set_visible(number);
+    }
+
+    /// Returns the earliest time at which a write of `batch` can have got `INDETERMINATE`, unless that is in the future.
+    fn find_timeout_time(&self, state: &WriteState, batch: &Batch) -> Option<Instant> {
+        let earliest_time = self.context.engine.recent_batches.start_time;
+        if batch.number <= state.abandoned_batch {
+            return Some(earliest_time);
+        }
+        // A write that starts late has only this share of `write_timeout` for its commit.
+        let timeout = self.context.engine.config.write_timeout.as_ref()?.get() / 3;
+        let age_ms = self.context.clock.get_time().now_ms.saturating_sub(batch.start_ms);
+        let excess = Duration::from_millis(age_ms).checked_sub(timeout)?;
+        Some(Instant::now().checked_sub(excess).unwrap_or(earliest_time))
     }
 
     pub fn record_commit(&self, now_ms: u64) {

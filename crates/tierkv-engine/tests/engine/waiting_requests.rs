@@ -116,3 +116,18 @@ async fn restore_replaces_another_that_is_still_beginning() {
     });
     assert!(matches!(state, Ok(IngestState::Open { .. })), "{state:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn ingest_is_refused_if_an_abandoned_write_applies_between_its_start_and_its_begin() {
+    for is_abandoned in [false, true] {
+        let node = start_node_with_cold_rows().await;
+        let _ticket =
+            Some(submit_cold_write(&node, "u:key", Admission::Admitted)).filter(|_| !is_abandoned);
+        let start_uptime = node.namespace.get_uptime();
+        sleep_seconds(20).await;
+        let state = node.namespace.begin_ingest(1, Source::default()).await;
+        let Ok(IngestState::Open { ingest_id, .. }) = state else { panic!("{state:?}") };
+        let result = node.namespace.list_writes_before_barrier(ingest_id, start_uptime);
+        assert_eq!(result.is_err(), is_abandoned, "{result:?}");
+    }
+}
