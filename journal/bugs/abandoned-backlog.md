@@ -3,7 +3,7 @@
 - ID: 0.3/history-1, 0.3/history-2
 - State: fixed, apart from the two cases under Cost
 - Found by: an independent model tester
-- Test: `crates/tierkv-server/tests/server/abandoned_backlogs.rs`; the model `backlog_checks.rs`
+- Test: `crates/tierkv-server/tests/server/abandoned_backlogs.rs`; the model `backlog_checks.rs`; for the deadline of reads, `seeds_pass_and_reach_the_rare_paths` in `tests/simulation/tests/simulation/request_path.rs`
 
 ## Symptom
 
@@ -17,7 +17,7 @@ Behind haproxy, the 4 MiB did not cover its two sockets, and the stream's own re
 ## Fix
 
 Rule A9. A closed socket answers output with a reset, so the write waits until later output is acknowledged. A backfill may be owed none at that moment, so its connection keeps back the last bytes of earlier replies.
-No byte of the write's own reply is sent early.
+No byte of the write's own reply is sent early. At first the end of a read's reply was kept back too, so in the simulation a failing read took 2.155 s. Now only replies to writes are.
 
 haproxy acknowledges that output itself. It resets the node's connection only after it has written its buffered input, which needs room in its send buffer. So a hold sends a byte, waits for the client's reset to reach the proxy, reads 4 MiB, and waits again.
 

@@ -4,10 +4,9 @@ use std::sync::Arc;
 use std::task::Context;
 
 use tierkv_cluster::RoundTicket;
-use tierkv_commands::{CommandKind, WriteKind};
+use tierkv_commands::{Command, CommandId, CommandKind, Role, WriteKind};
 use tokio::time::Instant;
 
-use super::COMMANDS_PER_STEP;
 use super::backlog::Backlog;
 use super::cpu_prefetch::CpuPrefetcher;
 use super::flow_control::FlowControl;
@@ -24,6 +23,7 @@ use super::request_batch::RequestBatch;
 use super::transport::{PeerState, Transport};
 use super::write_gate::MAX_CONTINUATION_COUNT;
 use super::write_scheduler::ReplyTurn;
+use super::{COMMANDS_PER_STEP, ReplyQueue};
 use crate::handlers::{Flow, Session};
 use crate::monitoring::CommandLabel;
 use crate::worker::Worker;
@@ -72,6 +72,18 @@ pub(super) struct BatchRunner {
     batch_start_time: Instant,
     /// The start of the latest batch that was not empty.
     last_command_time: Instant,
+    /// The sequence number after the latest command whose reply may have the deadline of a read.
+    read_end_sequence: u64,
+}
+
+/// Returns whether the reply to `command`, which has just started, has the deadline of a write or none.
+#[inline]
+fn is_write_reply(command: &Command, session: &Session) -> bool {
+    match command.id {
+        CommandId::Multi | CommandId::Wait | CommandId::WaitAof => true,
+        CommandId::Exec => session.write_gate.is_last_command_write(&session.replies),
+        _ => command.role == Role::Write,
+    }
 }
 
 impl BatchRunner {
@@ -91,6 +103,7 @@ impl BatchRunner {
             expected_reply_bytes: 0,
             batch_start_time: now,
             last_command_time: now,
+            read_end_sequence: 0,
             worker,
         }
     }
@@ -102,6 +115,13 @@ impl BatchRunner {
 
     pub fn get_last_command_time(&self) -> Instant {
         self.last_command_time
+    }
+
+    /// Returns how many of the latest released replies can be delayed without missing a deadline (A9).
+    pub fn count_delayable_replies(&self, replies: &ReplyQueue) -> u64 {
+        let indeterminate_end =
+            replies.get_last_indeterminate_sequence().map_or(0, |last| last + 1);
+        replies.get_first_sequence().saturating_sub(self.read_end_sequence.max(indeterminate_end))
     }
 
     /// Returns when flow control stops delaying the next write, if no other event ends its wait.
@@ -351,6 +371,9 @@ impl BatchRunner {
                         return Stall::Commands;
                     }
                     step.record_command(request.command);
+                    if !is_write_reply(request.command, session) {
+                        self.read_end_sequence = session.replies.get_next_sequence();
+                    }
                 }
                 Next::Invalid(error) => {
                     session.refuse_command(CommandLabel::INVALID, error);

@@ -13,7 +13,9 @@ use super::transport::Transport;
 
 /// During a backlog, this many bytes of the replies are kept back as probes for a close (A9).
 const MAX_PROBE_BYTES: usize = 16;
-/// They are sent after this time without other output. It exceeds a hold.
+/// The size of the shortest reply, `_\r\n`.
+const MIN_REPLY_BYTES: usize = 3;
+/// The probes are sent after this time without other output. It exceeds a hold.
 const PROBE_RETENTION: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
@@ -52,12 +54,14 @@ impl Output {
         self.probe_bytes.map(|(_, deadline)| deadline)
     }
 
-    /// Keeps back the end of the output while `is_needed`. New replies always send at least one byte.
+    /// Keeps back the end of the output while `is_needed`. After new replies, `delayable_count` is the
+    /// number of final replies that may be delayed. At least one new byte is sent.
     #[inline]
-    pub fn retain_probe_bytes(&mut self, is_needed: bool, has_new_replies: bool) {
+    pub fn retain_probe_bytes(&mut self, is_needed: bool, delayable_count: Option<u64>) {
         self.probe_bytes.take_if(|(_, deadline)| !is_needed || Instant::now() >= *deadline);
-        if is_needed && has_new_replies {
-            self.set_probe_bytes(self.queue.get_length().saturating_sub(1).min(MAX_PROBE_BYTES));
+        if let Some(count) = delayable_count {
+            let max_bytes = MAX_PROBE_BYTES.min(count as usize * MIN_REPLY_BYTES);
+            self.set_probe_bytes(self.queue.get_length().saturating_sub(1).min(max_bytes));
         }
     }
 

@@ -344,7 +344,9 @@ impl<T: Transport> Connection<T> {
             && self.reader.may_need_probe_bytes()
             && !is_bug_planted("no_probe_bytes");
         let has_new_replies = self.output.get_queue().get_length() > old_output_bytes;
-        self.output.retain_probe_bytes(is_needed, has_new_replies);
+        let delayable_count = (is_needed && has_new_replies)
+            .then(|| self.runner.count_delayable_replies(&self.session.replies));
+        self.output.retain_probe_bytes(is_needed, delayable_count);
     }
 
     /// Writes once, and returns whether the stream took any bytes.
