@@ -26,7 +26,7 @@ use crate::connection::cpu_prefetch::CpuPrefetcher;
 use crate::connection::flow_control::FlowControl;
 use crate::connection::forwarding::decode_arrival;
 use crate::connection::input::{Input, Next, STREAMING_CAPACITY};
-use crate::connection::limits::{Limits, Step, select_limits};
+use crate::connection::limits::{Limits, Step, may_start_late_write, select_limits};
 use crate::connection::load_window::LoadWindow;
 use crate::connection::write_gate::get_start_deadline;
 use crate::connection::{AdmissionResult, LoadGate, RequestBatch, WriteGate, resize_reservation};
@@ -362,11 +362,17 @@ impl Stream {
         let (session, request_bytes) = (&mut self.session, command.request_bytes as usize);
         let (cost, load_count) =
             (session.replies.get_running_cost(), session.replies.get_loading_write_count());
+        // Each unanswered write takes memory that no credit covers.
+        let unanswered_count = session.replies.get_entry_count();
+        let is_memory_full = unanswered_count >= context.limits.unanswered_command_count
+            && server.is_client_memory_exhausted()
+            && !may_start_late_write(batch, unanswered_count);
         let may_start = is_continuation
             || self.consumed_bytes > 0
             || (cost.read_count < context.limits.read_count
                 && (command.write.is_none()
-                    || (self.load_window.has_room(&server.load_limit, batch, load_count)
+                    || (!is_memory_full
+                        && self.load_window.has_room(&server.load_limit, batch, load_count)
                         && (self.flow_control).try_start_write(
                             context.task,
                             batch,
