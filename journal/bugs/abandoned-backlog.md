@@ -34,7 +34,10 @@ These were argued, not built:
 ## Cost
 
 In a backlog, each conflict waits for an acknowledgement. It waits 250 ms if it is a delete, or the backlog is 4 s old; a second conflict on the same write delays the slot's other writes as long. The last reply of a commit can be 500 ms late.
-Each hold buffers 4 MiB more. A write behind a delete of its key gets `UNAVAILABLE` if that exceeds 64 MiB or the client buffers.
+Each hold buffers 4 MiB more. A write behind a delete of its key gets `UNAVAILABLE` if that exceeds 64 MiB or the client buffers, which an endless stream beside 230 deletes of its keys a second reaches in 3 s. Running it instead could restore the key behind haproxy.
+At first that write became too old, which failed the rest of its stream; now only the writes to deleted keys fail.
+
+A second tester measured an endless stream on one node, with a test build. Beside 260 overwrites of its keys a second, it fell from over 50,000 writes a second to 900 after 4 s. A stream of scripts beside 280 deletes of other keys ran at 700.
 
 Two cases remain, both only while the client buffers are over half full or the connection has buffered 32 MiB:
 

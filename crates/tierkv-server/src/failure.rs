@@ -32,7 +32,7 @@ pub(crate) enum Failure {
     DiskOverloaded,
     /// A write used up `write_timeout` before it started, or follows one that did.
     WriteExpired,
-    /// A later write to the key overtook a write whose client has closed the connection.
+    /// A later write to the key overtook a write whose client has closed the connection, or may have (A9).
     WriteSuperseded,
     /// The connection predates a failover, so its client may have repeated its writes elsewhere.
     StaleConnection,
@@ -200,7 +200,7 @@ impl Failure {
                     "a write did not start within write_timeout of its arrival; reconnect"
                 }
                 Self::WriteSuperseded => {
-                    "the connection is closed, and a later write to the key ran first"
+                    "the connection is closed or too far behind, and a later write to the key ran first"
                 }
                 Self::StaleConnection => "this connection predates a failover; reconnect",
                 Self::Corrupt(reason) | Self::Invalid(reason) | Self::LostDeletes(reason) => reason,

@@ -38,6 +38,8 @@ pub(super) enum Evidence {
     /// There was neither output nor memory. Stores that the owner has evicted stop counting, and the
     /// second time all stores do.
     Missing,
+    /// There was no memory for the hold behind a removal, so such writes are refused for a while.
+    Unobtainable,
     /// The peer of the socket was connected. It may be a proxy.
     Peer,
     /// A proxy would have passed on the close of its client.
@@ -108,9 +110,12 @@ impl BacklogCheck {
                     if !state.has_unacknowledged_output {
                         send_probe();
                     }
-                    self.needs_input = is_removal
-                        || (state.is_repeated && now < self.stage_time + 2 * self.hold_duration);
-                    return self.drain_input(hold_cause.is_some(), state, now);
+                    self.needs_input = (is_removal || state.is_repeated)
+                        && now < self.stage_time + 2 * self.hold_duration;
+                    return match self.drain_input(hold_cause.is_some(), state, now) {
+                        Some(Evidence::Missing) if is_removal => Some(Evidence::Unobtainable),
+                        evidence => evidence,
+                    };
                 }
                 Stage::FirstProbe if hold_cause.is_none() => return Some(Evidence::Peer),
                 Stage::FirstProbe => Stage::ClientDelay,
@@ -122,7 +127,7 @@ impl BacklogCheck {
                     self.end_offset.get_or_insert(state.read_offset + SEND_BUFFER_BYTES as u64);
                     if !state.is_socket_empty && self.end_offset > Some(state.read_offset) {
                         if self.is_reading(state.read_offset, state.has_spare_memory) {
-                            return None;
+                            return (is_removal && is_delay_over).then_some(Evidence::Unobtainable);
                         }
                         self.has_skipped_read = true;
                     }

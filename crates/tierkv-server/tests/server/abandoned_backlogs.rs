@@ -244,3 +244,23 @@ async fn backfill_beyond_the_client_buffers_starts_behind_an_overwrite() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn backlog_without_memory_for_a_hold_loses_only_its_writes_to_deleted_keys() {
+    let server_config = ServerConfig { client_buffer_bytes: 4 << 20, ..ServerConfig::default() };
+    let [entry, owner] = Deployment { server_config, ..Deployment::default() }.start_nodes().await;
+    let key = owner.find_owned_key();
+    let mut commands =
+        vec![[create_write(&format!("{key}other")), "WAIT 1 0".into()]; 2000].concat();
+    commands[200] = create_write(&key);
+    for (node, port) in [(&owner, Port::Cluster), (&entry, Port::Proxy)] {
+        let (mut client, mut deleter) = (node.connect_to_port(port), owner.connect());
+        let delete = async {
+            sleep(Duration::from_secs(1)).await;
+            deleter.call(&format!("DEL {key}")).await
+        };
+        let (replies, _) = tokio::join!(client.run_pipeline(&commands), delete);
+        let errors = replies.iter().enumerate().filter(|(_, reply)| reply.starts_with('-'));
+        assert_eq!(Vec::from_iter(errors.map(|(index, _)| index)), [200], "{port:?}");
+    }
+}
