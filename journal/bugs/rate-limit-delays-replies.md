@@ -3,7 +3,7 @@
 - ID: 0.3/clients-9, 0.3/stress-14, 0.3/stress-15
 - State: fixed
 - Found by: two independent model testers
-- Test: `crates/tierkv-server/tests/server/rate_limits.rs`
+- Test: `crates/tierkv-server/tests/server/rate_limits.rs`; `test_a_pipeline_that_keeps_getting_replies_outlasts_the_socket_timeout` in `tests/clients/test_async_failures.py`
 
 ## Symptom
 
@@ -21,6 +21,8 @@ The limit delays starts, and no reply. The wait renews the deadline of rule A3 w
 The node reads up to 32 MiB ahead meanwhile, so that a client does not time out in sending. Up to three consecutive expiry commands still borrow.
 
 A waiting connection reserves one token, and twice as many each time that it uses them all. Behind a queue of over 500 ms it reserves one.
+
+With only that, the sink still replayed for ever, because one `socket_timeout` covered a batch of 4,096 writes. The asynchronous client now gives it to each 256 replies.
 
 ## Cost
 

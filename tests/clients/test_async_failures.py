@@ -384,3 +384,18 @@ async def test_a_refused_handshake_is_no_result_of_a_submit(
             await consume_events(client, events)
         await consume_events(client, events)
         assert await client.fetch([("EXISTS", "handshake")], timeout=30) == [0]
+
+
+async def test_a_pipeline_that_keeps_getting_replies_outlasts_the_socket_timeout(
+    url: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    pool, replies = PipelinePool([url], 1, {"socket_timeout": 5}), list[Any]()
+
+    async def delay_reply(item_count: int) -> None:
+        if item_count % 256 == 0:
+            await asyncio.sleep(1)
+
+    monkeypatch.setattr("tierkv.pipeline_pool.yield_if_due", delay_reply)
+    await pool.run_pipeline(pool.pack_commands([("PING",)] * 1600), 1600, replies)
+    await pool.close()
+    assert len(replies) == 1600

@@ -16,6 +16,8 @@ from tierkv.entry_connections import (
 from tierkv.requests import Command
 
 _ITEMS_PER_YIELD = 64
+# A timer for each reply would double a pipeline's CPU time. One for all would fail a slowed pipeline.
+_REPLIES_PER_TIMEOUT = 256
 
 
 async def yield_if_due(item_count: int) -> None:
@@ -38,7 +40,6 @@ class Route:
 class PipelinePool:
     def __init__(self, urls: Sequence[str], max_connections: int, options: dict[str, Any]) -> None:
         options = {"protocol": 3, "socket_connect_timeout": 2.0, **options}
-        # One timer covers a whole pipeline, because a timer for each reply doubles its CPU time.
         self._timeout = options.get("socket_timeout", 10.0)
         self._connections = EntryConnections(
             urls, max_connections, {**options, "socket_timeout": None}
@@ -52,9 +53,8 @@ class PipelinePool:
         self, request: bytes, reply_count: int, replies: list[Any], route: Route | None = None
     ) -> None:
         """Send `request`, and append each reply to `replies` as it arrives, errors included."""
-        exchange = self._exchange(request, reply_count, replies, route or Route())
         try:
-            await asyncio.wait_for(exchange, self._timeout)
+            await self._exchange(request, reply_count, replies, route or Route())
         except asyncio.TimeoutError:
             raise TimeoutError(f"a pipeline exceeded socket_timeout ({self._timeout} s)") from None
 
@@ -83,15 +83,24 @@ class PipelinePool:
         connection = self._connections.acquire_connection(is_hedge=route.is_hedge)
         route.connection = connection
         is_reusable = False
-        try:
+
+        async def read_replies(first_index: int) -> None:
+            for _ in range(min(reply_count - first_index, _REPLIES_PER_TIMEOUT)):
+                replies.append(await read_reply(connection.redis))
+                await yield_if_due(len(replies))
+
+        async def start_pipeline() -> None:
             await self._connections.prepare_connection(connection, is_hedge=route.is_hedge)
             if connection.node_id in route.excluded_node_ids:
                 raise NoOtherNodeError
             route.is_sent = True
             await connection.redis.send_packed_command(request)
-            for _ in range(reply_count):
-                replies.append(await read_reply(connection.redis))
-                await yield_if_due(len(replies))
+            await read_replies(0)
+
+        try:
+            await asyncio.wait_for(start_pipeline(), self._timeout)
+            for index in range(_REPLIES_PER_TIMEOUT, reply_count, _REPLIES_PER_TIMEOUT):
+                await asyncio.wait_for(read_replies(index), self._timeout)
             is_reusable = True
         except NoOtherNodeError:
             is_reusable = True
