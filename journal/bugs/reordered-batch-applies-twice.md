@@ -1,9 +1,9 @@
-# `execute_batch` applied every write again if its repeat had another order
+# `execute_batch` applies every write again if its repeat has another order
 
 - ID: 0.3/connectors-4
-- State: fixed
+- State: open
 - Found by: an independent model tester
-- Test: `test_the_repeat_of_a_batch_may_have_another_order` in `tests/clients/test_package_repeats.py`
+- Test: `test_known_bug_the_repeat_of_a_batch_may_have_another_order` in `tests/clients/test_package_repeats.py`
 
 ## Symptom
 
@@ -11,12 +11,12 @@ A consumer built its batch from a Python `set`, and repeated it with the stored 
 
 ## Cause
 
-The ID of each write was derived from its index. Records belong to a slot, so the repeat found none.
+The ID of each write is derived from its index. Records belong to a slot, so the repeat finds none.
 
-## Fix
+## Attempts
 
-The ID is derived from the write's first key, which is unique in a batch.
+Deriving the ID from the write's first key fixed it, and was undone (0.3/core-check-4). Those IDs differ from the ones of 0.3.0, so a consumer that replayed a batch after the upgrade of its package applied it twice, although it followed the manual. `test_the_ids_of_a_batch_equal_those_of_release_0_3_0` now pins the IDs.
 
-## Cost
+A further request could record the batch's order, so that a reordered repeat fails. It would have to commit before the writes of every call with a stored ID, and no command records an argument without a read right or an effect. It was not tried.
 
-The derived IDs differ from those of 0.3.0, so every batch must be resolved before the package is upgraded.
+The manual and the docstring now require the same order.

@@ -116,7 +116,15 @@ def test_a_batch_has_the_outcome_of_its_least_certain_write(
     assert type(failure.value) is expected_class
 
 
-def test_the_repeat_of_a_batch_may_have_another_order(url: str) -> None:
+def test_the_ids_of_a_batch_equal_those_of_release_0_3_0(url: str) -> None:
+    batch_id = "00c4f09e-77b2-46d3-858e-1fab92aa01f3"
+    with tierkv.Client.from_url(url) as client:
+        assert client.execute_once("INCR", "released", request_id="00c4f09e-77b2-46d3-899a-23fe148a516f") == 1
+        assert client.execute_batch([("INCR", "released")], request_id=batch_id) == [1]
+
+
+@pytest.mark.xfail(reason="0.3/connectors-4", strict=True, raises=AssertionError)
+def test_known_bug_the_repeat_of_a_batch_may_have_another_order(url: str) -> None:
     commands: list[tierkv.Command] = [("INCR", f"reordered:{index}") for index in range(10)]
     request_id = tierkv.create_request_id()
     with tierkv.Client.from_url(url) as client:

@@ -108,11 +108,11 @@ class Client:
     def execute_batch(
         self, commands: Sequence[Command], *, request_id: str | None = None
     ) -> list[Any]:
-        """Run independent writes in one pipeline, each exactly once and in any order.
+        """Run independent writes in one pipeline, each exactly once. They can apply in any order.
 
         The reply of an invalid command is an exception. To resolve an `IndeterminateError`,
-        repeat the whole batch with its `request_id`, which must be a UUID. A batch that the package
-        of 0.3.0 sent has other IDs, so resolve it with that package.
+        repeat the whole batch with its `request_id`, which must be a UUID. A repeat must list the
+        commands in the same order, or they apply again.
         """
         encoded = [self._encode_command(command) for command in commands]
         keys = [list_keys(arguments)[0] for arguments in encoded]
@@ -121,8 +121,8 @@ class Client:
             raise ValueError("commands repeats a key; use execute_transaction for ordered writes")
         batch_id = resolve_request_id(request_id)
         requests: list[Request] = [
-            (key, ("ONCE", key, _derive_request_id(batch_id, key), *arguments))
-            for key, arguments in zip(keys, encoded, strict=True)
+            (key, ("ONCE", key, _derive_request_id(batch_id, index), *encoded[index]))
+            for index, key in enumerate(keys)
         ]
         replies: dict[int, Any] = {}
 
@@ -250,13 +250,13 @@ def _rank_uncertainty(error: Exception) -> tuple[bool, bool, bool]:
     )
 
 
-def _derive_request_id(batch_id: str, key: bytes) -> str:
-    """Return an ID for the command of `key` that keeps the time and version of `batch_id`."""
+def _derive_request_id(batch_id: str, index: int) -> str:
+    """Return an ID for command `index` that keeps the time and version of `batch_id`."""
     try:
         batch_bits = uuid.UUID(batch_id).int
     except ValueError:
         raise ValueError("in a batch, request_id must be a UUID") from None
-    digest = hashlib.sha256(f"{batch_bits} ".encode() + key).digest()
+    digest = hashlib.sha256(f"{batch_bits} {index}".encode()).digest()
     # The low 62 bits of a UUID hold neither its time, its version nor its variant.
     derived_id = uuid.UUID(int=batch_bits ^ (int.from_bytes(digest[:8], "big") >> 2))
     # Such an early time belongs to a hexadecimal digest. Without hyphens, an ID never expires.
