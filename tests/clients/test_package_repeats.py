@@ -118,8 +118,9 @@ def test_a_batch_has_the_outcome_of_its_least_certain_write(
 
 def test_the_ids_of_a_batch_equal_those_of_release_0_3_0(url: str) -> None:
     batch_id = "00c4f09e-77b2-46d3-858e-1fab92aa01f3"
+    first_id = "00c4f09e-77b2-46d3-899a-23fe148a516f"
     with tierkv.Client.from_url(url) as client:
-        assert client.execute_once("INCR", "released", request_id="00c4f09e-77b2-46d3-899a-23fe148a516f") == 1
+        assert client.execute_once("INCR", "released", request_id=first_id) == 1
         assert client.execute_batch([("INCR", "released")], request_id=batch_id) == [1]
 
 

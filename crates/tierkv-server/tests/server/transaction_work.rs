@@ -60,9 +60,9 @@ async fn intersection_of_too_many_bytes_is_refused() {
 async fn transaction_that_takes_too_much_cpu_time_is_refused_whole() {
     let node = start_single_node(ServerConfig::default()).await;
     let mut client = node.connect();
-    assert_eq!(client.call(&repeat_operands("RPUSH k", "a", 0..200_000)).await, ":200000");
-    // The estimate misses the work of a trim, and these would take minutes.
-    let commands = ["COPY k {k}copy REPLACE", "LTRIM {k}copy 1 0"].repeat(100_000);
+    // The estimate misses the digest of the long key for each member. All would take 45 s.
+    let removal = repeat_operands(&format!("SREM {{k}}{:065000}", 0), "#", 0..10_000);
+    let commands = [&*removal; 100];
     let reply = run_transaction(&mut client, &[&["INCR {k}count"], &commands[..]].concat()).await;
     assert!(reply.starts_with("-ERR the transaction processes too much"), "{reply:.80}");
     assert_eq!(client.call("EXISTS {k}count").await, ":0");

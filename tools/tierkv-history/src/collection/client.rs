@@ -206,7 +206,8 @@ impl<'a> CollectionClient<'a> {
                 // The repeat of a transaction with a failed command lacks only the stored data.
                 Some((Ok(texts), _))
                     if request.id.is_some()
-                        && texts.iter().any(|text| text.starts_with("APPLIED ")) =>
+                        && has_code(texts, &["APPLIED"])
+                        && has_code(texts, &["ERR", "WRONGTYPE"]) =>
                 {
                     RowOutcome::Applied
                 }
@@ -246,6 +247,11 @@ impl<'a> CollectionClient<'a> {
     fn get_pipeline_id(&self, start_us: u64) -> u64 {
         start_us << 2 | self.index as u64
     }
+}
+
+/// Returns whether one of `texts` is an error with one of `codes`.
+fn has_code(texts: &[String], codes: &[&str]) -> bool {
+    texts.iter().any(|text| text.split_once(' ').is_some_and(|(code, _)| codes.contains(&code)))
 }
 
 fn interpret_error(request: &Request, message: &str) -> Option<RowOutcome> {
