@@ -27,6 +27,8 @@ use crate::owners::run_phase;
 const CONCURRENT_REQUEST_COUNT: usize = 128;
 /// A larger journal is read several times, each time for some of the namespaces.
 const MAX_JOURNAL_BYTES: u64 = 1 << 30;
+/// Owners load all logs at once, so the rows of a larger journal are published as runs.
+const MAX_LOGGED_JOURNAL_BYTES: u64 = 64 << 20;
 const MAX_LOG_BYTES: usize = 32 << 20;
 /// A paused backup may still upload objects of later epochs of the source, which must count as orphans.
 const EPOCH_STEP: u64 = 1 << 12;
@@ -37,6 +39,8 @@ pub struct PromotionOptions {
     pub accepts_lost_deletes: bool,
     /// The copies may name missing objects.
     pub accepts_damage: bool,
+    /// Treats a journal of any size as a large one. Only tests set it.
+    pub always_writes_runs: bool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -131,7 +135,7 @@ impl Admin {
     /// Makes this backup a cluster. `report_progress` gets a phase and its finished namespaces.
     pub async fn promote_backup(
         &self,
-        PromotionOptions { accepts_lost_deletes, accepts_damage }: PromotionOptions,
+        options: PromotionOptions,
         report_progress: impl Fn(&'static str, usize),
     ) -> Result<PromotionSummary> {
         let Some(source) = &self.cluster_record.source else {
@@ -142,7 +146,7 @@ impl Admin {
         let check = |namespace| {
             retry_step(move || async move {
                 let head = get_head(&self.read_manifest_pair(namespace).await?)?;
-                if head.copy.is_none() || accepts_damage {
+                if head.copy.is_none() || options.accepts_damage {
                     return Ok(());
                 }
                 self.check_copied_objects(&head).await.context(
@@ -154,14 +158,13 @@ impl Admin {
         run_phase(count, CONCURRENT_REQUEST_COUNT, |done| report_progress("Checking", done), check)
             .await?;
         // Until the fence closes, a pass can still fill a gap.
-        if !accepts_lost_deletes {
+        if !options.accepts_lost_deletes {
             self.verify_journal().await?;
         }
         let fence = BackupFence { backup_id: source.id, is_closed: true, is_lossless: false };
         retry_step(|| replace_object(&self.store, FENCE_KEY, &fence, |stored| stored.is_closed))
             .await?;
-        retry_step(|| self.apply_journal(source.id, accepts_lost_deletes, &report_progress))
-            .await?;
+        retry_step(|| self.apply_journal(source.id, options, &report_progress)).await?;
 
         let progress = read_object::<BackupProgress>(&self.store, PROGRESS_KEY).await;
         let finish = || async {
@@ -196,7 +199,7 @@ impl Admin {
     async fn apply_journal(
         &self,
         backup_id: u64,
-        accepts_lost_deletes: bool,
+        options: PromotionOptions,
         report_progress: &impl Fn(&'static str, usize),
     ) -> Result<()> {
         let count = self.cluster_record.namespace_count;
@@ -219,28 +222,32 @@ impl Admin {
         let mut keys = list_journal(&self.store).await?;
         keys.retain(|_| !is_bug_planted("promotion_ignores_journal"));
         let entries = self.store.list_all(JOURNAL_PREFIX, Priority::Compaction).await?;
-        let group_count =
-            entries.iter().map(|entry| entry.length).sum::<u64>() / MAX_JOURNAL_BYTES + 1;
+        let journal_bytes: u64 = entries.iter().map(|entry| entry.length).sum();
+        let group_count = journal_bytes / MAX_JOURNAL_BYTES + 1;
+        let writes_runs = self.has_ledger_key()
+            && (journal_bytes > MAX_LOGGED_JOURNAL_BYTES || options.always_writes_runs);
         let mut done_count = usize::from(count) - copies.len();
         for group in copies.chunks(copies.len().div_ceil(group_count as usize).max(1)) {
             let changes = self.read_journal(backup_id, &keys, group).await?;
             for ((namespace, head, _), changes) in group.iter().zip(&changes) {
                 // Another promotion deletes the journal once it has finished all namespaces.
-                if !accepts_lost_deletes && !changes.chain.list_gaps(head).is_empty() {
+                if !options.accepts_lost_deletes && !changes.chain.list_gaps(head).is_empty() {
                     bail!("{}", create_gap_error(*namespace));
                 }
             }
             let publications = group.iter().zip(changes);
-            let publications = Vec::from_iter(
-                publications
-                    .map(|((_, head, pair), changes)| self.publish_promotion(head, pair, changes)),
-            );
+            let publications = Vec::from_iter(publications.map(|((_, head, pair), changes)| {
+                self.publish_promotion(head, pair, changes, writes_runs)
+            }));
             let mut publications =
                 stream::iter(publications).buffer_unordered(CONCURRENT_REQUEST_COUNT);
             while publications.try_next().await?.is_some() {
                 done_count += 1;
                 report_progress("Applying deletes", done_count);
             }
+        }
+        if writes_runs {
+            self.wait_for_clock_lead().await;
         }
         Ok(())
     }
@@ -271,6 +278,7 @@ impl Admin {
         copy: &Manifest,
         pair: &ManifestPair,
         mut changes: LaterChanges,
+        writes_runs: bool,
     ) -> Result<()> {
         let (epoch, batch) = changes.last_version;
         let source_sequence = copy.copy.map_or(0, |copy| copy.source_sequence);
@@ -334,6 +342,12 @@ impl Admin {
                 manifest.last_batch += 1;
                 let log = upload_log(&self.env, &store, &manifest, records).await?;
                 manifest.logs.push(log);
+            }
+            if writes_runs && !records.is_empty() {
+                let (env, cluster_record) = (self.env.clone(), self.cluster_record.clone());
+                let admin =
+                    Self { env, store: store.clone(), cluster_record, ledger_key: self.ledger_key };
+                admin.replace_logs_with_run(&mut manifest).await?;
             }
             Ok(())
         };

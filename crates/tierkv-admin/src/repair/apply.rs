@@ -4,7 +4,6 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tierkv_engine::{
@@ -13,7 +12,7 @@ use tierkv_engine::{
 };
 use tierkv_format::ledger::{CommitTime, LedgerInfo};
 use tierkv_format::{Manifest, NamespaceId, SegmentId, StreamId};
-use tierkv_store::{Priority, STORE_CLOCK_TOLERANCE_MS};
+use tierkv_store::Priority;
 use tierkv_tree::{FlushInput, LedgerContext, Tree};
 
 use super::loss_check::RETRY_ADVICE;
@@ -31,7 +30,7 @@ struct RepairedNamespace {
 
 /// Gives every logged batch a commit time of at most `max_ms`. A ledger entry that is flushed without one
 /// would count as recent for each later owner. Returns whether a batch got `max_ms`.
-fn limit_commit_times(manifest: &mut Manifest, max_ms: u64) -> bool {
+pub(super) fn limit_commit_times(manifest: &mut Manifest, max_ms: u64) -> bool {
     let last_batch = manifest.last_batch;
     let has_logs = !manifest.logs.is_empty() || manifest.tree.has_provisional_run();
     let Some(LedgerInfo { commit_times, covering_commit, .. }) = &mut manifest.ledger else {
@@ -74,9 +73,7 @@ impl Admin {
         }
         // The deletes that got that time must precede the source time of every later export.
         if has_future_time {
-            let lead = Duration::from_millis(MAX_CLOCK_LEAD_MS + STORE_CLOCK_TOLERANCE_MS);
-            let settings = tierkv_engine::ClusterSettings::default().apply_stored(&plan.settings);
-            tokio::time::sleep(lead + settings.max_clock_skew).await;
+            self.wait_for_clock_lead().await;
         }
         ensure!(
             unfinished_namespaces.is_empty(),

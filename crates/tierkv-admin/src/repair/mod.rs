@@ -6,6 +6,7 @@
 mod apply;
 mod clock_reset;
 mod erase_entries;
+mod log_flush;
 mod loss_check;
 mod lost_erasures;
 mod lost_manifest;

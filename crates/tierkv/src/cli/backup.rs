@@ -1,5 +1,6 @@
 //! `tierkv backup` and `tierkv promote`.
 
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
@@ -20,6 +21,7 @@ use tierkv_store::{Backend, Store, StoreConfig};
 use tokio::time::{Duration, Instant, sleep, sleep_until};
 
 use super::admin::ensure_offline;
+use super::ledger_key::read_ledger_key;
 use super::options::StoreOptions;
 use super::print_line;
 use super::snapshots::format_time;
@@ -70,6 +72,9 @@ pub struct PromoteArgs {
     /// With --accept-lost-writes: accept that the backup has lost table or log objects, whose keys return CORRUPT
     #[arg(long, requires = "accept_lost_writes")]
     accept_damage: bool,
+    /// The ledger key, if the cluster keeps it outside the bucket. Without it, the nodes load the whole journal at their start
+    #[arg(long, value_name = "FILE")]
+    ledger_key_file: Option<PathBuf>,
 }
 
 /// Returns the form in which the cluster record holds it.
@@ -287,7 +292,12 @@ pub async fn repair_from_backup(
 }
 
 pub async fn run_promote(args: PromoteArgs) -> Result<()> {
-    let admin = open_admin(&args.location).await?;
+    let ledger_key = args.ledger_key_file.as_deref().map(read_ledger_key).transpose()?;
+    let admin = Admin { ledger_key, ..open_admin(&args.location).await? };
+    ensure!(
+        ledger_key.is_none() || admin.has_ledger_key(),
+        "--ledger-key-file is not the key that `tierkv ledger-key` has set for this cluster"
+    );
     let (record, url) = (&admin.cluster_record, &args.location.store);
     ensure!(
         record.source.is_none() || args.accept_lost_writes || args.cutover,
@@ -310,6 +320,7 @@ pub async fn run_promote(args: PromoteArgs) -> Result<()> {
     let options = PromotionOptions {
         accepts_lost_deletes: args.accept_lost_deletes,
         accepts_damage: args.accept_damage,
+        ..PromotionOptions::default()
     };
     let summary = admin.promote_backup(options, report).await?;
     drop(progress);

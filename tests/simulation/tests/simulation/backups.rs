@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use futures::future::join;
 use send_wrapper::SendWrapper;
-use tierkv_admin::{DestructionEvidence, RestoreOptions};
+use tierkv_admin::{DestructionEvidence, PromotionOptions, RestoreOptions};
 use tierkv_format::backup::{JOURNAL_PREFIX, PROGRESS_KEY};
 use tierkv_format::id::SCRIPT_PREFIX;
 use tierkv_simulation::backups::{
@@ -592,5 +592,51 @@ fn promotion_keeps_an_open_migration_and_the_floor_of_a_closed_one() {
             world,
             "TIERKV INGEST OPENMIGRATION 0 1 2; TIERKV INGEST CLOSEMIGRATION 0 1 RAISEFLOOR",
         )
+    });
+}
+
+#[test]
+fn large_journal_becomes_a_run_with_every_delete_and_its_time() {
+    let mut parameters =
+        Parameters { namespace_count: 1, ..create_parameters(1).with_erase_blocks(0) };
+    parameters.node.server.allow_flush = true;
+    check_scenario(parameters, |world| async move {
+        let (mut client, _) = start_cluster(&world).await;
+        run_commands(&mut client, "SET flushed 1; DEL early").await;
+        write_filler(&mut client).await;
+        sleep(300 * SECOND).await;
+        run_commands(&mut client, "SET logged 1; SET t:logged 1").await;
+        run_one_pass(&world).await.unwrap();
+        sleep(60 * SECOND).await;
+        let source_ms = world.env.get_unix_ms();
+        sleep(60 * SECOND).await;
+        let is_cleared = world.create_random().draw_flag(0.5);
+        run_commands(&mut client, if is_cleared { "FLUSHALL" } else { "DEL flushed" }).await;
+        run_commands(
+            &mut client,
+            "TIERKV INGEST DROP 0 1 116 58; HSET t:later a 1 b 1; HDEL t:later a",
+        )
+        .await;
+        run_commands(&mut client, "DEL deleted; ERASE erased").await;
+        let admin = open_backup(&world).await.unwrap();
+        let options = PromotionOptions { always_writes_runs: true, ..Default::default() };
+        admin.promote_backup(options, |_, _| ()).await.unwrap();
+        assert!(tierkv_engine::read_head(&admin.store, 0).await.unwrap().manifest.logs.is_empty());
+        let later_ms = world.env.get_unix_ms();
+        let expected = [
+            ("EXISTS flushed", Reply::Integer(0)),
+            ("EXISTS logged", Reply::Integer((!is_cleared).into())),
+            ("EXISTS t:logged", Reply::Integer(0)),
+            ("HLEN t:later", Reply::Integer(1)),
+            (
+                &*format!("IMPORT deleted {source_ms} STRING value"),
+                create_text(if is_cleared { "-2" } else { "-1" }),
+            ),
+            (&*format!("IMPORT deleted {later_ms} STRING value"), Reply::Integer(0)),
+        ];
+        let mut node = check_promotion(&world, &expected).await;
+        assert!(matches!(node.run_command("SET erased 1").await, Reply::Error(_)));
+        let admin = open_backup(&world).await.unwrap();
+        assert_eq!(SendWrapper::new(admin.verify(&[])).await.unwrap().count_damaged_objects(), 0);
     });
 }
