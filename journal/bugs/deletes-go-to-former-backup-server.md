@@ -19,4 +19,4 @@ Unless the cluster is stopped, a pass copies a namespace only once its head has 
 
 ## Cost
 
-After a change of the record, a new `backup` process waits for each namespace's owner.
+After a change of the record, a new `backup` process waits for each namespace's owner. Unless it has changed the location itself, that wait ends after 30 s; without that limit, a crashed cluster could not be copied.

@@ -15,7 +15,7 @@ One empty listing, or any error, counted as destruction. The backup recorded the
 
 ## Fix
 
-Only a missing bucket, repeated empty listings of an unversioned one, or `--destroyed` count (Z10). Otherwise the backup becomes a former bucket: deletes resume, and receipts wait. Each start of `backup` completes the source's region and endpoint.
+Only a missing bucket, repeated empty listings of an unversioned one, or `--destroyed` count (Z10). Otherwise the backup becomes a former bucket: deletes resume, and receipts wait. Each start of `backup` completes the source's region and endpoint. A former bucket without a recorded endpoint needs `--to-endpoint`, because a tester showed that the promoted bucket's server was asked instead.
 
 ## Cost
 

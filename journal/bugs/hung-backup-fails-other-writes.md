@@ -15,8 +15,8 @@ The first delete waited for the journal's upload timeout, which equals `write_ti
 
 ## Fix
 
-Replies stop waiting for an upload after two thirds of `write_timeout`. The upload continues, because a shorter timeout would never store a large one.
+Replies stop waiting for an upload after two thirds of `write_timeout`, unless the last one took half as long. A first version lacked that condition, and a tester showed that it failed every delete with a steadily slow backup. The upload continues, because a shorter timeout would never store a large one.
 
 ## Cost
 
-A delete whose upload takes 2 to 3 s now gets `INDETERMINATE`.
+A delete whose upload suddenly takes 2 to 3 s now gets `INDETERMINATE`.

@@ -85,6 +85,8 @@ pub(crate) struct BackupLink {
     stored_revision: Mutex<Option<u64>>,
     queues: Mutex<JournalQueues>,
     batch_added: Notify,
+    /// That of the last connection or upload that succeeded.
+    last_attempt_duration: Mutex<Duration>,
     is_connected: watch::Sender<bool>,
     /// The backup belongs to another bucket (Z9).
     is_foreign: AtomicBool,
@@ -111,6 +113,7 @@ impl BackupLink {
             stored_revision: Mutex::default(),
             queues: Mutex::default(),
             batch_added: Notify::new(),
+            last_attempt_duration: Mutex::default(),
             is_connected: watch::Sender::default(),
             is_foreign: AtomicBool::default(),
             progress: Mutex::default(),
@@ -257,11 +260,13 @@ impl BackupLink {
     }
 
     /// The writes behind a waiting delete on its connection must still start within `write_timeout`.
+    /// A backup that is always this slow fails no delete, because that would fail all of them.
     async fn fail_waiters_after_delay(&self) -> Infallible {
         if let Some(write_timeout) = &self.write_timeout
             && !is_bug_planted("delete_waits_for_whole_timeout")
         {
-            sleep(write_timeout.get() * 2 / 3).await;
+            let usual_duration = *self.last_attempt_duration.lock();
+            sleep((write_timeout.get() * 2 / 3).max(usual_duration * 2)).await;
             self.queues.lock().record_delay();
         }
         std::future::pending().await
@@ -275,13 +280,17 @@ impl BackupLink {
     ) -> T {
         let (mut backoff, mut failure_count) = (Backoff::new(MAX_RETRY_DELAY), 0u64);
         loop {
+            let start_time = Instant::now();
             let result = tokio::select! {
                 biased;
                 result = timeout(attempt_timeout, attempt(failure_count > 0)) => result,
                 never = self.fail_waiters_after_delay() => match never {},
             };
             let error = match result.unwrap_or(Err(LinkError::Timeout)) {
-                Ok(output) => return output,
+                Ok(output) => {
+                    *self.last_attempt_duration.lock() = start_time.elapsed();
+                    return output;
+                }
                 Err(error) => error,
             };
             record_probe("engine.journal_failed");

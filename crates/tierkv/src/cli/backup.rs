@@ -162,6 +162,15 @@ async fn forget_copy(admin: &Admin, args: &BackupArgs, target: &BackupLocation) 
     let backend = args.location.locate_copy(target).connect_backend().await?;
     let evidence = match backend.read_bucket_state().await {
         _ if args.destroyed => DestructionEvidence::Destroyed,
+        // The source of a backup from 0.3.0, or on Amazon S3, has no recorded endpoint.
+        _ if target.endpoint.is_none()
+            && backend.get_endpoint().is_some()
+            && record.former_stores.iter().any(|former| former.url == *url) =>
+        {
+            DestructionEvidence::Unknown(
+                "the record does not name its server, so pass --to-endpoint".into(),
+            )
+        }
         Ok(BucketState::Missing) => DestructionEvidence::Destroyed,
         Ok(BucketState::Unversioned) => DestructionEvidence::Unversioned,
         Ok(BucketState::Versioned) => {

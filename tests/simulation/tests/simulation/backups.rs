@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use futures::future::join;
 use send_wrapper::SendWrapper;
-use tierkv_admin::{DestructionEvidence, PromotionOptions, RestoreOptions};
+use tierkv_admin::{Admin, Backup, DestructionEvidence, PromotionOptions, RestoreOptions};
 use tierkv_format::backup::{JOURNAL_PREFIX, PROGRESS_KEY};
 use tierkv_format::id::SCRIPT_PREFIX;
 use tierkv_simulation::backups::{
@@ -592,6 +592,42 @@ fn promotion_keeps_an_open_migration_and_the_floor_of_a_closed_one() {
             world,
             "TIERKV INGEST OPENMIGRATION 0 1 2; TIERKV INGEST CLOSEMIGRATION 0 1 RAISEFLOOR",
         )
+    });
+}
+
+#[test]
+fn deletes_succeed_if_each_upload_takes_most_of_the_write_timeout() {
+    let mut parameters = create_parameters(1);
+    parameters.node.server.write_timeout = (3 * SECOND).into();
+    check_scenario(parameters, |world| async move {
+        let (mut client, _) = start_cluster(&world).await;
+        run_one_pass(&world).await.unwrap();
+        let latency = Fault::Latency(SECOND * 11 / 5);
+        world.backup_backend.set_faults([create_rule(latency, Method::Put, JOURNAL_PREFIX)]);
+        client.timeout = 10 * SECOND;
+        client.send_command(0, "DEL key").await;
+        sleep(5 * SECOND).await;
+        for _ in 0..3 {
+            assert_eq!(client.send_command(0, "DEL key").await, Some(Reply::Integer(0)));
+        }
+    });
+}
+
+#[test]
+fn pass_copies_a_crashed_cluster_whose_settings_have_changed() {
+    check_scenario(create_parameters(1), |world| async move {
+        let (mut client, tool) = start_cluster(&world).await;
+        run_one_pass(&world).await.unwrap();
+        run_commands(&mut client, "SET key 1").await;
+        sleep(SECOND).await;
+        world.kill_node(0);
+        let change =
+            |record: &mut tierkv_format::ClusterRecord| record.settings.erase_block_ms = Some(1);
+        tierkv_engine::update_cluster_record(&world.env, &tool.admin.store, change).await.unwrap();
+        let admin = Admin::open(world.env.clone(), tool.admin.store.clone()).await.unwrap();
+        let backup = Backup::new(admin, open_backup(&world).await.unwrap(), false);
+        backup.run_pass(false, drop).await.unwrap();
+        check_promotion(&world, &[("GET key", create_text("1"))]).await;
     });
 }
 

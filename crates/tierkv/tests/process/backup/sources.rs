@@ -176,3 +176,23 @@ fn receipts_wait_for_a_forgotten_backup_that_cannot_be_shown_to_be_destroyed() {
         wait_until("the erasure is complete", || check_erasure(&mut client, "key", &receipt));
     }
 }
+
+#[test]
+fn former_bucket_without_a_recorded_endpoint_is_not_sought_on_the_own_server() {
+    let (mut cluster, target) = (Cluster::start(1, 1, ""), start_backup_store());
+    run_to_success(&mut create_backup_command(&cluster, &target));
+    cluster.stop_node(0);
+    for key in ["cluster", "cluster-copy"] {
+        let mut record =
+            tierkv_format::ClusterRecord::from_bytes(&target.read_object(key).unwrap()).unwrap();
+        record.source.as_mut().unwrap().endpoint = None;
+        target.write_object(key, record.to_bytes());
+    }
+    promote(&target);
+    let mut forget = create_forget_command(&target, &cluster.store);
+    assert!(run_to_error(&mut forget).contains("pass --to-endpoint"));
+    forget.args(["--to-endpoint", &cluster.store.launcher.endpoint]);
+    assert!(run_to_error(&mut forget).contains("still holds data"));
+    destroy_bucket(&cluster.store);
+    run_to_success(&mut forget);
+}

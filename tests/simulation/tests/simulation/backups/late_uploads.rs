@@ -1,7 +1,5 @@
 //! No late request and no paused tool stores erased rows after their receipt is complete (Z7).
 
-use tierkv_admin::Admin;
-
 use super::*;
 
 const SECRET: &str = "<secret>";
