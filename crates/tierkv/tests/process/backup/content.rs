@@ -208,7 +208,7 @@ fn cutover_has_exactly_the_scripts_of_the_cluster() {
     }
     cluster.store.set_faults(json!([]));
     run_to_success(&mut create_backup_command(&cluster, &target));
-    corrupt_object(&target, &format!("lua/sha1/{digest}"));
+    corrupt_object(&target, &target.list_keys(&digest)[0]);
     assert!(run_to_last_error(&mut target.create_command(&["verify"])).contains(&digest));
     run_to_success(&mut create_cutover_command(&target));
     let (_promoted, mut client) = start_promoted_cluster(target);
