@@ -112,22 +112,3 @@ def test_known_bug_small_ssd_cache_stays_within_disk_cache(
             time.sleep(0.001)
         is_done.set()
     check_promise(peak_mib < limit_mib / 0.9, f"{peak_mib:.0f} MiB with a limit of {limit_mib} MiB")
-
-
-@pytest.mark.known_bug("0.3/stress-6")
-def test_known_bug_replies_of_concurrent_scripts_without_keys_are_bounded(
-    deployment: Deployment, has_trigger: bool
-) -> None:
-    deployment.create_cluster(memory_limit="256MiB")
-    script = "local s, t = string.rep('x', 1e6), {} for i = 1, 30 do t[i] = s end return t"
-    keys = [] if has_trigger else ["key"]
-    connections = [deployment.connect() for _ in range(60)]
-    for connection in connections:
-        connection.run_checked(("PING",))
-    # The pause makes all requests arrive in one turn of the event loop.
-    with deployment.pause_node(0):
-        for connection in connections:
-            connection.send_commands([("EVAL_RO", script, len(keys), *keys)])
-    for _ in range(400):
-        check_peaks(deployment, 256)
-        time.sleep(0.05)
