@@ -19,7 +19,7 @@ Only a value is a base. For stored logs, a reader applies the edit to an empty h
 
 A backup of 0.3.0, and a cluster promoted from it, hold `Damaged` records with all edits since the tombstone. Logs, lookups, scans and compaction resolve these, unless a damaged range may supersede them.
 
-An owner of 0.2.0 or 0.3.0 that failed to replay kept only the newest edit, and flushed that. Its base is unknown, and taking it as empty could serve part of a value. So the edit counts only if it parses as one kind of the five, removes no member, and has the logged length on an empty value: whatever remained of a base would make it longer. That recovers most keys with one write since their creation: three of the four in the compatibility bucket. Any other stays `CORRUPT` until it is overwritten or erased. A scan fails at it, `verify` reports its object and slot, and a backup pass refuses its namespace.
+An owner of 0.2.0 or 0.3.0 that failed to replay kept only the newest edit, and flushed that. Its base is unknown, and taking it as empty could serve part of a value. So the edit counts only if it parses as one kind of the five, removes no member, and has the logged length on an empty value: whatever remained of a base would make it longer. That recovers a key with one write since its creation, unless its bytes are ambiguous, as those of a short sorted set often are. Three of the four in the compatibility bucket are recovered. Any other stays `CORRUPT` until it is overwritten or erased. A scan fails at it, `verify` reports its object and slot, and a backup pass refuses its namespace.
 
 ## Cost
 

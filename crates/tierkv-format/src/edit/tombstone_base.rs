@@ -153,7 +153,9 @@ mod tests {
             assert_eq!(resolve_marked_edits(marked.view()), Some(first.clone()));
             assert_eq!(resolve_edit(second_edit.view(), |_| Some(marked.view())), Ok(second));
             assert!(resolve_edit(first_edit.view(), |_| None).is_err());
-            assert_eq!(resolve_marked_edits(mark_versions(&[&first_edit]).view()), Some(first));
+            // The changes of the short sorted sets also parse as removals from a hash.
+            let expected = (kind != RecordKind::SortedSet || count > 5).then_some(first);
+            assert_eq!(resolve_marked_edits(mark_versions(&[&first_edit]).view()), expected);
             assert!(is_lost_edit(mark_versions(&[&second_edit]).view()));
             assert!(is_lost_edit(mark_versions(&[&second_edit, &tombstone]).view()));
         }
