@@ -24,5 +24,5 @@ Pings alone exceeded the scale test's limit on messages when 100 nodes started t
 
 ## Cost
 
-At most one ping for each pair of processes, and one `INFO` for each connection of a tool. A node that has never exchanged a datagram with a live owner, because their link was broken from the start, cannot redirect to it. If eight nodes start together in a cluster of over 16, each is ready up to 1 s later.
+At most one ping for each pair of processes, and one `INFO` for each connection of a tool. A node whose link to an owner is broken from its start [needs a peer](restart-behind-broken-link-finds-no-owner.md) of this release for the proof. If eight nodes start together in a cluster of over 16, each is ready up to 1 s later.
 `--address` no longer accepts a node with another bucket name or prefix than `--store`.

@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep_until};
 use super::local_health::LocalHealth;
 use super::member::Member;
 use super::relay::{RELAY_INTERVAL, is_relay_used};
+use super::route_proofs::send_indirect_proofs;
 use super::state::Membership;
 use crate::hash::{NodeKey, hash_node_id};
 use crate::transport::{Body, Origin, OwnerRecord, SyncRequest, Update};
@@ -105,6 +106,7 @@ pub(super) fn send_sync(membership: &Membership, peer: &Arc<Member>) {
 }
 
 fn answer_sync(membership: &Arc<Membership>, origin: Origin, request: SyncRequest) {
+    send_indirect_proofs(membership, origin, &request);
     merge_update(membership, Update { members: request.members, ..Update::default() });
     membership.refute_failure();
     let first_bucket = membership.node.env.next_u64() as u16;

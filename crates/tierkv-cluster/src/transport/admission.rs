@@ -42,7 +42,7 @@ impl ReplayWindow {
 struct AdmittedProcess {
     process_id: u64,
     windows: BTreeMap<u64, ReplayWindow>,
-    /// A relayed record has named it. Such a record starts at the process, or at a peer that it has addressed.
+    /// A relayed record has named it. Such a record starts at the process, or at a peer that has proven it.
     is_relayed: bool,
 }
 

@@ -131,6 +131,21 @@ async fn nodes_on_a_copy_of_the_bucket_never_route_to_the_original() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn node_that_starts_behind_a_broken_link_routes_across_it() {
+    let mut cluster = TestCluster::create(1, 9).await;
+    cluster.configure_node = |index, config| config.entry_only = index == 3;
+    cluster.start_nodes(0..3).await;
+    cluster.network.partition(&list_peer_addresses([3]), &list_peer_addresses([0]));
+    cluster.start_node(3).await;
+    sleep(2 * SECOND).await;
+    for node in cluster.list_running_nodes() {
+        let status = node.cluster.get_status();
+        let live_count = status.nodes.iter().filter(|node| node.is_live).count();
+        assert!(status.is_every_slot_served && live_count == 4, "{status:?}");
+    }
+}
+
 /// With 40 nodes, most pairs exchange no heartbeats.
 #[tokio::test(start_paused = true)]
 async fn restarted_node_routes_to_every_peer_at_once_and_after_its_links_break() {
