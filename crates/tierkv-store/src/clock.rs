@@ -147,14 +147,14 @@ mod tests {
     use tierkv_runtime::Env;
 
     use super::*;
-    use crate::{Fault, FaultRule, MemoryBackend};
+    use crate::{Fault, FaultRule, Latency, MemoryBackend};
 
     #[tokio::test(start_paused = true)]
     async fn slow_reply_validates_no_clock() {
         let (env, backend) = (Env::for_test(1), MemoryBackend::new(1));
         let store = backend.create_store(&env);
-        backend.set_clock_offset_ms(-4000);
-        backend.set_faults([FaultRule::new(Fault::Latency(Duration::from_secs(3)))]);
+        backend.set_clock_offset_ms(-2000);
+        backend.set_latency(Latency::Fixed(Duration::from_secs(3)));
         let result = store.read_validated_time_ms().await;
         assert!(matches!(result, Err(ClockError::SlowReplies)), "{result:?}");
     }

@@ -91,8 +91,7 @@ fn slow_reply_validates_a_first_wall_clock_only_together_with_a_peer() {
     for (wall_error_ms, peer_count) in [(5500, 0), (5500, 2), (0, 0), (0, 2)] {
         let mut clocks =
             Clocks { wall_error_ms, peer_count, store_error_ms: None, ..Clocks::new() };
-        clocks.true_ms += 3000;
-        clocks.now += Duration::from_secs(3);
+        (0..3).for_each(|_| clocks.expect_dispute());
         let sample = clocks.create_sample(0, 1000);
         clocks.store_sample =
             Some(ClockSample { sent_at: clocks.now - Duration::from_secs(3), ..sample });
