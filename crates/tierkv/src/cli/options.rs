@@ -335,7 +335,7 @@ pub struct ServeOptions {
     #[arg(long, help_heading = "Tuning", value_name = "DURATION", value_parser = parse_duration)]
     #[arg(default_value = format_duration(get_cluster_defaults().confirmation_spacing))]
     pub confirmation_spacing: Duration,
-    /// How long cached reads continue without the store, from 5s to 7d. `node forget` waits a tenth longer for a node that may still run
+    /// How long cached reads continue without the store, from 5s to 7d. `node forget` waits a tenth longer for a node that may still run. A node exits if its registration is lost and not restored within this time
     #[arg(long, help_heading = "Tuning", value_name = "DURATION", value_parser = parse_duration)]
     #[arg(default_value = format_duration(get_cluster_defaults().outage_read_limit))]
     pub outage_read_limit: Duration,
