@@ -15,7 +15,9 @@ The limit of a transaction rested on an estimate of its work, which misses most 
 
 ## Fix
 
-A transaction reads its thread's CPU time between commands, and is refused whole after 3 s. Scripts also read theirs at each start. A single command is still not interrupted.
+A transaction reads its thread's CPU time between commands, and is refused whole after 3 s. A single command is still not interrupted.
+
+Scripts at first also read their clock at each start. That was undone (0.3/limits-check-2): it charged them for the plain commands between them, so short scripts failed while the rest of their transaction committed.
 
 ## Cost
 

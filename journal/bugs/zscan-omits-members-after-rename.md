@@ -21,4 +21,4 @@ The tag takes the lower 20 bits of the 32, so a page ends at a multiple of 2^20.
 
 ## Cost
 
-A page has at least 1/4,096 of the members, or about 100 in the largest sorted set. A replacement repeats the members that were already returned.
+A page has at least 1/4,096 of the members, or about 100 in the largest sorted set. A replacement repeats the members that were already returned, so a scan does not end while the set gets another seed faster than one iteration.

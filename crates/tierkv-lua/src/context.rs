@@ -106,8 +106,6 @@ impl Context {
             }
             0
         }
-        // A short script never reaches a check of its own.
-        budget.add_cpu_time();
         if budget.is_exhausted() {
             return Err(Abort::Steps);
         }

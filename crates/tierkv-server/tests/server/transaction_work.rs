@@ -72,12 +72,12 @@ async fn transaction_that_takes_too_much_cpu_time_is_refused_whole() {
 async fn short_scripts_of_one_transaction_share_the_cpu_time_limit() {
     let node = start_single_node(ServerConfig::default()).await;
     let mut client = node.connect();
-    assert_eq!(client.call("SETBIT k 100000000 1").await, ":0");
+    assert_eq!(client.call("SETBIT k 130000000 1").await, ":0");
     // Each script copies the string.
     let script = "redis.call('SETBIT','k',ARGV[1],1)return(redis.call('SETBIT','k',ARGV[1]+1,1))";
     let commands =
-        Vec::from_iter((0..10_000).map(|index| format!("EVAL {script} 1 k {}", index * 2)));
+        Vec::from_iter((0..20_000).map(|index| format!("EVAL {script} 1 k {}", index * 2)));
     let reply =
         run_transaction(&mut client, &Vec::from_iter(commands.iter().map(String::as_str))).await;
-    assert!(reply.contains("exceeded"), "{reply:.80}");
+    assert!(reply.starts_with("-ERR the transaction processes too much"), "{reply:.80}");
 }
