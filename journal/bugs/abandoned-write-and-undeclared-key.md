@@ -20,7 +20,10 @@ Rule A10. Each slot has the times of its latest write, delete and script with un
 Recording the keys at evaluation would be too late for a script that waits for a load. But a script that has already run under that lock, on its declared keys alone, is recorded by key. Otherwise every script would hold the other writes of its slot.
 A read of an undeclared key counts too, because a script can skip a delete when it finds no key.
 
+At first a delete in the slot counted like an evicted one, so the hold of a backlog could skip its read. Behind haproxy, a second tester then restored 30 of 30 keys. It now counts as a delete of the key.
+
 ## Cost
 
 A script on an idle connection waits 250 ms if any key of its slot was deleted meanwhile, and every other script counts as a delete. A closed connection's script is refused after any later write to its slot.
+In a backlog that has buffered 64 MiB, a write behind such a delete in its slot gets `UNAVAILABLE`, even if the keys are unrelated.
 Each write takes one more lock, and a node 1 MiB. The CPU time was not measured.

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use crate::client::encode_commands;
-use crate::harness::{Deployment, Node};
+use crate::harness::{Deployment, Node, get_namespace};
 
 const SOCKET_BYTES: usize = 64 * 1024;
 /// The socket buffers of a client and of a proxy.
@@ -250,14 +250,22 @@ async fn backlog_without_memory_for_a_hold_loses_only_its_writes_to_deleted_keys
     let server_config = ServerConfig { client_buffer_bytes: 4 << 20, ..ServerConfig::default() };
     let [entry, owner] = Deployment { server_config, ..Deployment::default() }.start_nodes().await;
     let key = owner.find_owned_key();
-    let mut commands =
-        vec![[create_write(&format!("{key}other")), "WAIT 1 0".into()]; 2000].concat();
+    let other_key = (0..)
+        .map(|index| format!("other{index}"))
+        .find(|other| get_namespace(other) == get_namespace(&key))
+        .unwrap();
+    let mut commands = vec![[create_write(&other_key), "WAIT 1 0".into()]; 2000].concat();
     commands[200] = create_write(&key);
-    for (node, port) in [(&owner, Port::Cluster), (&entry, Port::Proxy)] {
+    let script = format!("EVAL redis.call('DEL',ARGV[1]) 1 {key}2 {key}");
+    for (node, port, delete) in [
+        (&owner, Port::Cluster, format!("DEL {key}")),
+        (&entry, Port::Proxy, format!("DEL {key}")),
+        (&entry, Port::Proxy, script),
+    ] {
         let (mut client, mut deleter) = (node.connect_to_port(port), owner.connect());
         let delete = async {
             sleep(Duration::from_secs(1)).await;
-            deleter.call(&format!("DEL {key}")).await
+            deleter.call(&delete).await
         };
         let (replies, _) = tokio::join!(client.run_pipeline(&commands), delete);
         let errors = replies.iter().enumerate().filter(|(_, reply)| reply.starts_with('-'));
