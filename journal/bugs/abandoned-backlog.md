@@ -1,7 +1,7 @@
 # An abandoned long pipeline restores deleted keys
 
 - ID: 0.3/history-1, 0.3/history-2
-- State: fixed, apart from the two cases under Cost
+- State: partly fixed; two cases remain, under Cost
 - Found by: an independent model tester
 - Test: `crates/tierkv-server/tests/server/abandoned_backlogs.rs`; the model `backlog_checks.rs`; for the deadline of reads, `seeds_pass_and_reach_the_rare_paths` in `tests/simulation/tests/simulation/request_path.rs`
 
@@ -35,11 +35,11 @@ These were argued, not built:
 
 In a backlog, each conflict waits for an acknowledgement. It waits 250 ms if it is a delete, or the backlog is 4 s old; a second conflict on the same write delays the slot's other writes as long. The last reply of a commit can be 500 ms late.
 Each hold buffers 4 MiB more. A write behind a delete of its key gets `UNAVAILABLE` if that exceeds 64 MiB or the client buffers, which an endless stream beside 230 deletes of its keys a second reaches in 3 s. Running it instead could restore the key behind haproxy.
-At first that write became too old, which failed the rest of its stream; now only the writes to deleted keys fail.
+At first that write became too old, which failed the rest of its stream; now only the writes to deleted keys fail. That was 142 of 400,000 for `valkey-cli --pipe` beside 400 deletes a second.
 
 A second tester measured an endless stream on one node, with a test build. Beside 260 overwrites of its keys a second, it fell from over 50,000 writes a second to 900 after 4 s. A stream of scripts beside 280 deletes of other keys ran at 700.
 
-Two cases remain, both only while the client buffers are over half full or the connection has buffered 32 MiB:
+Two cases remain, both only while the client buffers are over half full or the connection has buffered 32 MiB. The holds of a contended stream buffer that much within seconds, and a second tester so replaced 30 of 30 later writes behind haproxy.
 
 - Behind a proxy, a backlog can replace a later overwrite, or undo a delete that the owner has evicted from its table.
 - The first writes of a pipeline that is owed no output can replace an overwrite that the owner has evicted. If the buffers have no room for 10 MiB of it, that holds for any overwrite.
