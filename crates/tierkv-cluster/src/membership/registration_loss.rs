@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use tierkv_runtime::instrument::is_bug_planted;
 use tokio::time::Instant;
 
+use super::registration::Registration;
 use super::registry::create_transient_error;
 use super::state::Membership;
 use crate::error::ClusterError;
@@ -55,9 +56,14 @@ impl Membership {
     }
 
     /// Call it when the store has this process's intact registration, before that renews a deadline.
-    pub(super) fn accept_intact_registration(&self) -> Result<(), ClusterError> {
+    pub(super) fn accept_intact_registration(
+        &self,
+        stored: &Registration,
+    ) -> Result<(), ClusterError> {
+        // A restored record has a new challenge, so an unchanged one shows that no restoration applied.
+        let is_changed = *stored != self.latest_registration.lock().content;
         let mut state = self.registration_loss.0.lock();
-        if matches!(*state, LossState::Restoring) && self.may_be_forgotten() {
+        if matches!(*state, LossState::Restoring) && is_changed && self.may_be_forgotten() {
             return Err(ClusterError::RegistrationLost(self.node.config.node_id.clone()));
         }
         *state = LossState::Intact;

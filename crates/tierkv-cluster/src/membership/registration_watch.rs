@@ -183,6 +183,9 @@ async fn rewrite_registration(
         if let Registration::Intact(member, details) = &mut content {
             // The lost record may have named a successor, which this flag would count as exited.
             details.have_all_predecessors_exited &= !is_lost;
+            if is_lost {
+                details.challenge = membership.node.env.next_u64().max(1);
+            }
             change(member);
             details.is_challenge_answered = details.challenge != 0;
         }
@@ -204,7 +207,7 @@ async fn rewrite_registration(
         }
         result => result?,
     };
-    membership.accept_intact_registration()?;
+    membership.accept_intact_registration(&stored.content)?;
     membership.lease.renew_outage_deadline(start_time);
     let member = stored.content.get_member().expect("`decide` returns a member").clone();
     *membership.latest_registration.lock() = stored;
@@ -217,7 +220,9 @@ fn check_own_registration(
     registration: &Registration,
 ) -> Result<(), ClusterError> {
     ensure_not_replaced(membership, registration)?;
-    registration.get_member().map_or(Ok(()), |_| membership.accept_intact_registration())
+    registration
+        .get_member()
+        .map_or(Ok(()), |_| membership.accept_intact_registration(registration))
 }
 
 fn ensure_not_replaced(

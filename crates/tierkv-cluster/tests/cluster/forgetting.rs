@@ -115,6 +115,25 @@ async fn node_survives_wrong_replies_and_its_corrupt_registration_after_a_long_o
 }
 
 #[tokio::test(start_paused = true)]
+async fn node_survives_a_long_outage_that_begins_with_wrong_replies() {
+    let (cluster, namespace) = start_with_short_limit(1).await;
+    cluster.backend.set_faults([
+        FaultRule::new(Fault::Unavailable).with_method(Method::Put),
+        FaultRule::new(Fault::NotFound).with_key("nodes/"),
+    ]);
+    sleep(10 * SECOND).await;
+    assert!(
+        cluster.backend.get_statistics().get_fault_count("unavailable") > 0,
+        "no restoration was sent"
+    );
+    cluster.start_store_outage();
+    sleep(2 * LIMIT).await;
+    cluster.backend.clear_faults();
+    sleep(20 * SECOND).await;
+    assert!(cluster.is_value_served(&cluster.get_node(0), namespace).await);
+}
+
+#[tokio::test(start_paused = true)]
 async fn cached_reads_continue_for_two_hours_by_default() {
     let (cluster, namespace) = start_with_values(2).await;
     cluster.start_store_outage();
