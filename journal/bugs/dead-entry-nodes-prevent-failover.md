@@ -19,4 +19,4 @@ P3 counts only storage nodes. Failed ones still count, or every minority would b
 
 ## Cost
 
-Entry-only nodes no longer complete a majority. So if half of the storage nodes die, the failover waits 450 ms for a challenge, and if more die, 3 s, as without entry-only nodes.
+Entry-only nodes no longer complete a majority. So if half of the storage nodes or all but one die, the failover waits 450 ms for a challenge. In between it waits 3 s, as without entry-only nodes.

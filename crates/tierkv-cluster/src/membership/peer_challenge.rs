@@ -101,7 +101,8 @@ impl Membership {
             return false;
         }
         // Half of the nodes also remain after the loss of one of two zones, which must fail over quickly.
-        let is_short = reply_count >= members.len() / 2
+        // So must the last storage node, which would not wait at all without entry-only nodes.
+        let is_short = (reply_count == 0 || reply_count >= members.len() / 2)
             && self.lock_view().has_failure_within(SHORT_CHALLENGE_WINDOW);
         let get_timeout = if is_short { get_short_answer_timeout } else { get_answer_timeout };
         self.challenge_with_timeout(peer, get_timeout).await == Some(true)

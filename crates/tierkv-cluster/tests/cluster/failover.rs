@@ -310,3 +310,15 @@ async fn storage_node_that_reaches_only_entry_only_nodes_takes_no_namespace() {
     assert_eq!(cluster.get_node(0).cluster.get_statistics().takeovers_total, takeover_count);
     assert_eq!(cluster.list_owned_namespaces(1).len() + cluster.list_owned_namespaces(2).len(), 9);
 }
+
+#[tokio::test(start_paused = true)]
+async fn live_entry_only_nodes_do_not_delay_the_last_storage_node() {
+    let mut cluster = TestCluster::create(1, 9).await;
+    cluster.configure_node = |index, config| config.entry_only = index >= 3;
+    cluster.start_nodes(0..6).await;
+    cluster.kill_node(0);
+    sleep(6 * SECOND).await;
+    cluster.kill_node(1);
+    let duration = wait_until("the failover", || cluster.list_owned_namespaces(2).len() == 9).await;
+    assert!(duration <= 2 * SECOND, "{duration:?}");
+}
