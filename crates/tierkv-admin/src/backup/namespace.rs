@@ -28,8 +28,8 @@ use crate::lost_edits::{is_newest_version_lost, list_lost_edits};
 use crate::manifests::ManifestPair;
 
 const CONCURRENT_COPY_COUNT: usize = 16;
-const LOST_EDIT_ERROR: &str =
-    "it has a key that cannot be recovered, so the backup keeps its last copy; see `tierkv verify`";
+const LOST_EDIT_ERROR: &str = "it has a key that cannot be recovered, so the backup keeps its last \
+    copy, and erasure receipts stay pending; overwrite or erase each key that `tierkv verify` reports";
 
 type ObjectSet = BTreeSet<(SegmentKind, SegmentId)>;
 

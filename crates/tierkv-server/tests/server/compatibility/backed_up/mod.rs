@@ -134,6 +134,41 @@ async fn long_keys_that_a_release_recreated_are_readable() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn passes_and_receipts_resume_once_a_lost_key_is_replaced() {
+    let releases = list_releases();
+    let release = releases.iter().find(|release| release.ends_with("0.3.0")).unwrap();
+    let directory = &release.join(DIRECTORY_NAME);
+    let expected = fs::read_to_string(directory.join(EXPECTED_FILE_NAME)).unwrap();
+    let line = expected.lines().find(|line| line.contains("\t-CORRUPT")).unwrap();
+    let lost_key = line.split(['\t', ' ']).nth(2).unwrap();
+    for remedy in [format!("ERASE {lost_key}"), format!("SET {lost_key} new")] {
+        let mut pair = Fixture { directory, group: RECREATED_GROUP }.load_buckets().await;
+        let erasure_deadline = Duration::from_secs(60);
+        pair.source.engine_config.default_settings.erasure_deadline = erasure_deadline;
+        pair.source.engine_config.late_upload_window = Duration::ZERO;
+        let [node] = pair.source.start_nodes().await;
+        let neighbor_key = format!("{{{lost_key}}}:neighbor");
+        assert_eq!(node.connect().call(&format!("SET {neighbor_key} 1")).await, "+OK");
+        let receipt = node.connect().call(&format!("ERASE {neighbor_key}")).await;
+        let query = format!("ERASURE {neighbor_key} {}", &receipt[1..]);
+        // The erasure merges the lost edit into a table that the backup lacks.
+        tokio::time::sleep(erasure_deadline).await;
+        let error = format!("{:#}", pair.run_pass().await.unwrap_err());
+        assert!(error.contains("overwrite or erase each key"), "{error}");
+        assert_eq!(node.connect().call(&query).await, "+pending");
+
+        let reply = node.connect().call(&remedy).await;
+        assert!(!reply.starts_with('-'), "{reply}");
+        for _ in 0..8 {
+            pair.run_pass().await.unwrap();
+            tokio::time::sleep(erasure_deadline / 8).await;
+        }
+        assert_eq!(node.connect().call(&query).await, "+complete");
+        node.cluster.shut_down().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn request_with_a_stored_oom_applies_once() {
     check_releases(OOM_GROUP).await;
 }
