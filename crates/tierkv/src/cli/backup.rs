@@ -351,6 +351,13 @@ pub async fn run_promote(args: PromoteArgs) -> Result<()> {
             format_time(time_ms / 1000 * 1000)
         ),
     })?;
+    // `--forget` cannot close the fence of an unreachable backup, so this bucket has no record of it.
+    if record.source.is_some() && !args.cutover {
+        print_line(
+            "If the old cluster ran `tierkv backup --forget` for this backup, all its later deletes and \
+             erasures are missing. In that case, repeat them before clients connect.",
+        )?;
+    }
     summary.former_stores.iter().try_for_each(|former| {
         print_line(format!(
             "No node may run on {0}. Erasure receipts stay pending until you destroy it and run \
