@@ -24,6 +24,10 @@ A waiting connection reserves one token, and twice as many each time that it use
 
 With only that, the sink still replayed for ever, because one `socket_timeout` covered a batch of 4,096 writes. The asynchronous client now gives it to each 256 replies.
 
+A second tester broke the first version twice. GLIDE does not close after a timeout, so writes that had waited over 5 s restored 345 of 950 deleted keys. A write that has waited 2 s is now refused behind any later write to its key.
+And a slowed pipeline outlasted a graceful stop, so redis-py applied half of it twice. The limit no longer applies on a draining node.
+
 ## Cost
 
+A limited pipeline gets `UNAVAILABLE` for keys that others write while it waits, and for its waiting writes to a namespace that moves.
 A limited pipeline occupies the client buffers while it waits. A command waits for one token of each other waiting connection, so more connections than five times the rate still exceed a timeout of 5 s.

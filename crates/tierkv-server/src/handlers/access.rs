@@ -134,6 +134,10 @@ impl Session {
     /// Returns false if `request` must wait for its user's `max_commands_per_second`.
     #[inline(never)]
     pub(super) fn try_acquire_tokens(&mut self, request: &Request<'_>) -> bool {
+        // A slowed pipeline could outlast the drain, and its client would resend it.
+        if self.worker.server.is_draining() {
+            return true;
+        }
         let is_expiry = find_write_kind(request.command, request.arguments) == WriteKind::Expiry;
         let (epoch, now) = (self.worker.server.start_time, request.batch.start_time);
         if !self.rate_credit.is_waiting()

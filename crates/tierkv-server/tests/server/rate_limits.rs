@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use tierkv_runtime::instrument::plant_bug;
 use tierkv_server::Port;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -172,4 +173,40 @@ async fn entry_node_counts_the_commands_and_errors_of_each_user() {
         assert_eq!(value, Some(expected.into()), "{line}");
     }
     assert_eq!(nodes[1].server.get_status()["user"]["commands_total"]["free"], 0);
+}
+
+/// Like GLIDE, the client keeps its connection and reads the replies after its calls have timed out.
+#[tokio::test(start_paused = true)]
+async fn write_that_waits_beyond_a_client_timeout_undoes_no_later_write() {
+    for (bug, expected) in
+        [(None, "*[$null $new $1]"), (Some("rate_wait_hides_conflicts"), "*[$1 $1 $1]")]
+    {
+        plant_bug(bug);
+        let nodes: [_; 2] = create_deployment().start_nodes().await;
+        for node in &nodes {
+            let key = format!("k{}", node.find_owned_key());
+            let mut client = connect_as(&nodes[0], Port::Proxy, "fast").await;
+            let mut other = connect_as(node, Port::Proxy, "free").await;
+            let mut commands = vec![format!("SET {key} 1"); 8000];
+            commands.extend((1..=3).map(|index| format!("SET {key}{index} 1")));
+            let write_later = async {
+                sleep(CLIENT_TIMEOUT).await;
+                other.run_pipeline(&[format!("DEL {key}1"), format!("SET {key}2 new")]).await
+            };
+            let (replies, _) = tokio::join!(client.run_pipeline(&commands), write_later);
+            assert!(replies[..8000].iter().all(|reply| reply == "+OK"));
+            assert_eq!(other.call(&format!("MGET {key}1 {key}2 {key}3")).await, expected);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn draining_node_finishes_a_limited_pipeline() {
+    let [node] = create_deployment().start_nodes().await;
+    let mut client = connect_as(&node, Port::Proxy, "slow").await;
+    client.send(&["INCR k"; 100]).await;
+    sleep(Duration::from_secs(1)).await;
+    node.server.drain().await;
+    let replies = timeout(Duration::from_millis(1), client.receive_replies(100)).await;
+    assert_eq!(replies.unwrap()[99], ":100");
 }
