@@ -1,7 +1,7 @@
 # A failed `WATCH` gives a later, unrelated transaction `CROSSSLOT`
 
 - ID: 0.3/clients-16
-- State: fixed
+- State: partly fixed
 - Found by: an independent model tester
 - Test: `transaction_after_a_failed_watch_is_aborted_and_can_be_repeated` in `crates/tierkv-server/tests/server/lost_watches.rs`
 
@@ -20,3 +20,6 @@ After a failed `WATCH`, the next `EXEC` is aborted before its slots are compared
 ## Cost
 
 That one transaction must be repeated.
+
+**Still open** (0.3/limits-check-5). A declared client's next `WATCH` counts as a second one and gets `ERR`, and the transaction after that `NOWATCH`. Nothing is applied wrongly.
+`known_bug_declared_client_can_watch_after_a_failed_watch` is expected to fail. No fix was tried.

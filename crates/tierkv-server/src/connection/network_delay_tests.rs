@@ -180,3 +180,31 @@ fn write_that_waited_in_the_node_needs_an_acknowledged_probe() {
         assert_eq!((probe_count, is_open), expected, "check at {start_ms} ms");
     }
 }
+
+/// The node has no memory to read further. After loss, the reset of a closed client may be lost too.
+#[test]
+fn unread_input_passes_no_check_on_a_lossy_path() {
+    use crate::connection::backlog_check::{BacklogCheck, BacklogState};
+
+    for (path, is_window_closed, expected_ms) in
+        [(HEALTHY_PATH, true, Some(0)), (LOSSY_PATH, true, None), (LOSSY_PATH, false, None)]
+    {
+        let mut fixture = Fixture::with_input_at(7000);
+        let path = PathState { is_window_closed, has_unacknowledged_output: true, ..path };
+        let mut check = BacklogCheck::new(fixture.get_time(7000), Duration::from_millis(250));
+        let duration_ms = (0..=3000).find(|elapsed_ms| {
+            fixture.record_probe(path, 7000 + elapsed_ms);
+            let state = BacklogState {
+                read_offset: 0,
+                is_socket_empty: false,
+                has_spare_memory: false,
+                proven_open_time: fixture.delay.get_proven_open_time(),
+                has_unacknowledged_output: fixture.delay.has_unacknowledged_output(),
+                is_close_immediate: fixture.delay.is_close_immediate(),
+                is_repeated: false,
+            };
+            check.advance_stages(None, state, fixture.get_time(7000 + elapsed_ms), || {}).is_some()
+        });
+        assert_eq!(duration_ms, expected_ms, "{path:?}");
+    }
+}

@@ -143,7 +143,11 @@ async fn planted_bugs_let_an_abandoned_backlog_apply() {
 }
 
 /// Returns the numbers of replies and of errors of a stream whose key another client keeps writing.
-async fn run_contended_stream(is_forwarded: bool, client_buffer_bytes: usize) -> (usize, usize) {
+async fn run_contended_stream(
+    is_forwarded: bool,
+    client_buffer_bytes: usize,
+    conflict: &str,
+) -> (usize, usize) {
     let server_config = ServerConfig { client_buffer_bytes, ..ServerConfig::default() };
     let [entry, owner] = Deployment { server_config, ..Deployment::default() }.start_nodes().await;
     let (key, mut other) = (owner.find_owned_key(), owner.connect());
@@ -151,10 +155,10 @@ async fn run_contended_stream(is_forwarded: bool, client_buffer_bytes: usize) ->
     let stream = start_stream(node, port, Path::Direct, &create_round(&key));
     sleep(Duration::from_millis(200)).await;
     for _ in 0..2000 {
-        other.send(&[format!("SET {key} 1")]).await;
+        other.send(&[conflict.replace("key", &key)]).await;
         sleep(Duration::from_millis(10)).await;
     }
-    assert!(other.receive_replies(2000).await.iter().all(|reply| reply == "+OK"));
+    assert!(other.receive_replies(2000).await.iter().all(|reply| reply.starts_with(['+', ':'])));
     (stream.reply_count.load(Ordering::Relaxed), stream.error_count.load(Ordering::Relaxed))
 }
 
@@ -163,7 +167,7 @@ async fn contended_backlog_is_slowed_and_not_failed() {
     for is_forwarded in [false, true] {
         for client_buffer_bytes in [4 << 20, 512 << 20] {
             let (reply_count, error_count) =
-                run_contended_stream(is_forwarded, client_buffer_bytes).await;
+                run_contended_stream(is_forwarded, client_buffer_bytes, "SET key 1").await;
             assert!(
                 reply_count > 100 && error_count == 0,
                 "{reply_count} replies, {error_count} errors: {is_forwarded}, {client_buffer_bytes}"
@@ -176,7 +180,7 @@ async fn contended_backlog_is_slowed_and_not_failed() {
 async fn planted_bugs_fail_a_contended_backlog() {
     for bug in ["no_probe_bytes", "no_backlog_reservation"] {
         plant_bug(Some(bug));
-        assert_ne!(run_contended_stream(false, 4 << 20).await.1, 0, "{bug}");
+        assert_ne!(run_contended_stream(false, 4 << 20, "SET key 1").await.1, 0, "{bug}");
     }
 }
 
@@ -271,4 +275,39 @@ async fn backlog_without_memory_for_a_hold_loses_only_its_writes_to_deleted_keys
         let errors = replies.iter().enumerate().filter(|(_, reply)| reply.starts_with('-'));
         assert_eq!(Vec::from_iter(errors.map(|(index, _)| index)), [200], "{port:?}");
     }
+}
+
+/// Known issue: journal/bugs/contended-backlog-replaces-later-write.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the abandoned backlog replaced the write")]
+async fn known_bug_contended_backlog_behind_a_proxy_replaces_no_later_write() {
+    let [node] = Deployment::default().start_nodes().await;
+    let (stream, mut other) =
+        (start_stream(&node, Port::Proxy, Path::Proxy, &create_round("key")), node.connect());
+    for _ in 0..100 {
+        other.call("SET keyother 1").await;
+        sleep(Duration::from_millis(100)).await;
+    }
+    assert_eq!(stream.error_count.load(Ordering::Relaxed), 0);
+    stream.close.cancel();
+    assert_eq!(other.call("SET key new").await, "+OK");
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(other.call("STRLEN key").await, ":3", "the abandoned backlog replaced the write");
+}
+
+/// Known issue: journal/bugs/contended-backlog-is-slow-or-refused.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a healthy backlog got an error")]
+async fn known_bug_backlog_beside_deletes_of_its_keys_gets_no_error() {
+    let (_, error_count) = run_contended_stream(false, 512 << 20, "DEL key").await;
+    assert_eq!(error_count, 0, "a healthy backlog got an error");
+}
+
+/// Known issue: journal/bugs/contended-backlog-is-slow-or-refused.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the conflicts more than halved the rate")]
+async fn known_bug_backlog_beside_overwrites_keeps_half_of_its_rate() {
+    let (free_count, _) = run_contended_stream(false, 512 << 20, "SET unrelated 1").await;
+    let (contended_count, _) = run_contended_stream(false, 512 << 20, "SET key 1").await;
+    assert!(2 * contended_count > free_count, "the conflicts more than halved the rate");
 }

@@ -316,3 +316,15 @@ async fn once_has_an_element_only_for_the_libraries_that_need_one() {
         }
     }
 }
+
+/// Known issue: journal/bugs/once-shifts-transaction-replies.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "node-redis needs an element for each queued command")]
+async fn known_bug_once_has_an_element_for_node_redis() {
+    let [node] = Deployment::default().start_nodes().await;
+    let commands =
+        ["CLIENT SETINFO LIB-NAME node-redis", "MULTI", "ONCE key id", "INCR key", "EXEC"];
+    let replies = node.connect_to_port(Port::Proxy).run_pipeline(&commands).await;
+    assert!(replies[4].ends_with(":1]"), "{replies:?}");
+    assert_eq!(replies[4], "*[+OK :1]", "node-redis needs an element for each queued command");
+}

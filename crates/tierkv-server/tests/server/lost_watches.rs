@@ -269,3 +269,17 @@ async fn transaction_after_a_failed_watch_is_aborted_and_can_be_repeated() {
         assert!(client.run_pipeline(commands).await.pop().unwrap().starts_with("*[:"));
     }
 }
+
+/// Known issue: journal/bugs/failed-watch-fails-later-transaction.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the failed WATCH refused the next one")]
+async fn known_bug_declared_client_can_watch_after_a_failed_watch() {
+    let deployment = Deployment::default();
+    let [entry, owner, _other] = deployment.start_nodes().await;
+    let mut client = connect_with(&entry, Port::Proxy, &["CLIENT SETNAME tierkv-watch"]).await;
+    deployment.network.block_streams(entry.peer_address, owner.peer_address);
+    let reply = client.call(&format!("WATCH {}", owner.find_owned_key())).await;
+    assert!(reply.starts_with("-UNAVAILABLE"), "{reply}");
+    let reply = client.call(&format!("WATCH {}", entry.find_owned_key())).await;
+    assert_eq!(reply, "+OK", "the failed WATCH refused the next one");
+}
