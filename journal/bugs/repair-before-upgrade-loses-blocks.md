@@ -19,4 +19,4 @@ It records them in every format with a ledger (B7), and the plan says so.
 
 ## Cost
 
-After the upgrade, the affected keys get `CORRUPT` until `erase_block` has passed or `--end-erase-blocks`. An owner of 0.2.0 drops the record.
+`upgrade` [is refused](upgrade-beside-damage-stops-writes.md) until `erase_block` has passed or `--end-erase-blocks`. An owner of 0.2.0 drops the record.

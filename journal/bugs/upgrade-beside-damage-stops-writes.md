@@ -16,6 +16,7 @@ The lost range may hold an `ERASE`, so erase blocks must refuse those writes. `u
 ## Fix
 
 Before it starts the erase blocks, `upgrade` refuses recorded damage and tables that a listing omits.
+At first it accepted the ranges that the requested repair had dropped, so 274 of 500 new keys were still refused (0.3/cluster-check-3). It now refuses those too, until `erase_block` has passed or `repair --end-erase-blocks`. Test: `upgrade_is_refused_until_the_blocks_of_dropped_erasures_end`.
 
 ## Cost
 

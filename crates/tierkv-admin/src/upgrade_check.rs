@@ -1,7 +1,7 @@
 //! Refuses an upgrade that would turn existing damage into refused writes.
 
 use anyhow::{Context, Result, ensure};
-use tierkv_engine::read_head;
+use tierkv_engine::{ClusterSettings, read_head};
 use tierkv_format::{Feature, FeatureSet, Manifest, NamespaceId};
 
 use crate::Admin;
@@ -15,11 +15,20 @@ impl Admin {
         let head = read_head(&self.store, namespace).await?.manifest;
         let mut ranges = head.tree.runs.iter().flat_map(|run| &run.damage);
         ensure!(ranges.all(|range| range.is_dropped), "it has damaged ranges");
+        if let Some(repair_ms) = head.lost_erasures.iter().map(|range| range.repair_ms).max() {
+            let settings = ClusterSettings::default().apply_stored(&self.cluster_record.settings);
+            let age_ms = self.store.read_validated_time_ms().await?.saturating_sub(repair_ms);
+            ensure!(
+                u128::from(age_ms) >= settings.erase_block.as_millis(),
+                "a repair within erase_block may have dropped records of ERASE; repeat the erasures \
+                 and run `tierkv repair --end-erase-blocks`, or upgrade once erase_block has passed"
+            );
+        }
         self.check_copied_objects(&Manifest { logs: Vec::new(), ..Manifest::clone(&head) }).await
     }
 
-    /// Fails if `features` starts the erase blocks beside recorded damage or a missing table. A lost
-    /// range may hold an ERASE, so each write that creates a key in it would then fail (B2).
+    /// Fails if `features` starts the erase blocks beside recorded damage, a missing table or a recently
+    /// dropped range. Each may hold an ERASE, so writes that create a key in it would then fail (B2, B7).
     pub async fn check_upgrade(&self, features: FeatureSet) -> Result<()> {
         let record = &self.cluster_record;
         if features.contains(Feature::EraseBlocks)

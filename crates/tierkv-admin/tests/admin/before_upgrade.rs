@@ -1,6 +1,6 @@
 //! Damage in a format that has a ledger, but no erase blocks.
 
-use tierkv_admin::Admin;
+use tierkv_admin::{Admin, RepairOptions};
 use tierkv_engine::ClusterSettings;
 use tierkv_format::{Feature, FeatureSet};
 
@@ -11,6 +11,19 @@ async fn open_earlier_format(bucket: &Bucket) -> Admin {
     let features = &mut admin.cluster_record.features;
     *features = FeatureSet::from_bits(features.to_bits() & !(1 << Feature::EraseBlocks as u32));
     admin
+}
+
+async fn create_bucket_with_lost_erasure() -> Bucket {
+    let mut bucket = Bucket::create().await;
+    bucket.erase_block = ClusterSettings::FOREVER;
+    let owner = bucket.start_owner(1 << 20).await;
+    owner.erase_key("key").await;
+    owner.namespace.flush_memtable().await.unwrap();
+    drop(owner);
+    for key in bucket.list_table_segments().await {
+        bucket.backend.remove_object(&key);
+    }
+    bucket
 }
 
 #[tokio::test(start_paused = true)]
@@ -28,19 +41,29 @@ async fn upgrade_is_refused_beside_a_lost_table() {
 
 #[tokio::test(start_paused = true)]
 async fn erasure_that_a_repair_drops_before_the_upgrade_blocks_after_it() {
-    let mut bucket = Bucket::create().await;
-    bucket.erase_block = ClusterSettings::FOREVER;
-    let owner = bucket.start_owner(1 << 20).await;
-    owner.erase_key("key").await;
-    owner.namespace.flush_memtable().await.unwrap();
-    drop(owner);
-    for key in bucket.list_table_segments().await {
-        bucket.backend.remove_object(&key);
-    }
+    let bucket = create_bucket_with_lost_erasure().await;
     let admin = open_earlier_format(&bucket).await;
     let plan = admin.plan_repair(create_options(true)).await.unwrap();
     assert!(plan.to_string().contains("every record of an ERASE may be lost"), "{plan}");
     admin.apply_repair(&plan).await.unwrap();
     let owner = bucket.start_owner(1 << 20).await;
     assert!(owner.submit_write("key", Some("value".into())).wait().await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn upgrade_is_refused_until_the_blocks_of_dropped_erasures_end() {
+    for ends_erase_blocks in [true, false] {
+        let bucket = create_bucket_with_lost_erasure().await;
+        let admin = open_earlier_format(&bucket).await;
+        admin.apply_repair(&admin.plan_repair(create_options(true)).await.unwrap()).await.unwrap();
+        let error = format!("{:#}", admin.check_upgrade(FeatureSet::STABLE).await.unwrap_err());
+        assert!(error.contains("--end-erase-blocks"), "{error}");
+        if ends_erase_blocks {
+            let options = RepairOptions { ends_erase_blocks, ..create_options(false) };
+            admin.apply_repair(&admin.plan_repair(options).await.unwrap()).await.unwrap();
+        } else {
+            tokio::time::advance(ClusterSettings::default().erase_block * 2).await;
+        }
+        admin.check_upgrade(FeatureSet::STABLE).await.unwrap();
+    }
 }
