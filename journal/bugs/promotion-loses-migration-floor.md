@@ -19,4 +19,5 @@ Both journal the open migrations and the floor, as a drop does (Z4), and a promo
 
 ## Cost
 
-One journal upload for each namespace at a migration's start and end, which fail while the backup is down.
+One journal upload for each namespace at a migration's start and end. The start and `--abort` fail while the backup is down.
+At first the cutover failed too, after 120 s (0.3/cluster-check-2). It now succeeds, and a promotion before the upload finds the migration open. Test: `migration_ends_while_the_backup_is_down_and_stays_open_in_it`.

@@ -48,7 +48,7 @@ impl Namespace {
         }
         self.fence_migrations(is_replaced);
         self.remove_fenced_migrations(false).await?;
-        Ok(())
+        Ok(self.journal_migrations().await?)
     }
 
     /// Ends `run_id`, if it is open, and raises the migration floor if it `may_have_missed_deletions`.
@@ -63,7 +63,10 @@ impl Namespace {
         } else {
             self.remove_complete_migration(run_id).await?;
         }
-        self.remove_fenced_migrations(may_have_missed_deletions).await
+        self.remove_fenced_migrations(may_have_missed_deletions).await?;
+        // Until the backup has the end of `run_id`, it has the run as open, which refuses every source.
+        self.journal_migrations().await.or_else(|error| run_id.map(drop).ok_or(error))?;
+        Ok(self.get_earliest_source_time())
     }
 
     /// Unlists `run_id`, unless it is fenced. The entries of its queued rows already apply to every
@@ -87,7 +90,9 @@ impl Namespace {
     /// [`Self::close_migration`].
     pub async fn abort_migrations(&self) -> Result<[u64; 2], EngineError> {
         self.fence_migrations(|_| true);
-        self.remove_fenced_migrations(false).await
+        self.remove_fenced_migrations(false).await?;
+        self.journal_migrations().await?;
+        Ok(self.get_earliest_source_time())
     }
 
     /// Refuses the further rows of the runs that `is_selected` matches.
@@ -99,7 +104,7 @@ impl Namespace {
 
     /// Raises the floor above the rows of the fenced runs, or if it `needs_floor`, and publishes the
     /// list without those runs.
-    async fn remove_fenced_migrations(&self, needs_floor: bool) -> Result<[u64; 2], EngineError> {
+    async fn remove_fenced_migrations(&self, needs_floor: bool) -> Result<(), EngineError> {
         let mut fenced =
             self.ledger.timeline.lock().get_open_migrations().cloned().unwrap_or_default();
         fenced.retain(|migration| migration.is_closing);
@@ -115,9 +120,13 @@ impl Namespace {
         // The second swap keeps the change if the head is lost.
         self.publish_barrier().await?;
         self.publish_barrier().await?;
-        self.journal_migrations().await?;
+        Ok(())
+    }
+
+    /// Returns the result of [`Self::close_migration`].
+    fn get_earliest_source_time(&self) -> [u64; 2] {
         let floor_ms = self.ledger.timeline.lock().get_migration_floor_ms();
         let earliest_ms = floor_ms.map_or(0, |floor_ms| floor_ms + self.ledger.get_max_skew_ms());
-        Ok([earliest_ms, earliest_ms.saturating_sub(self.get_time_ms())])
+        [earliest_ms, earliest_ms.saturating_sub(self.get_time_ms())]
     }
 }

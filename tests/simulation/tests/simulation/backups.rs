@@ -676,3 +676,26 @@ fn large_journal_becomes_a_run_with_every_delete_and_its_time() {
         assert_eq!(SendWrapper::new(admin.verify(&[])).await.unwrap().count_damaged_objects(), 0);
     });
 }
+
+#[test]
+fn migration_ends_while_the_backup_is_down_and_stays_open_in_it() {
+    async fn check_end(world: Arc<World>, fault: Fault, command: &str) {
+        let (mut client, _) = start_cluster(&world).await;
+        run_one_pass(&world).await.unwrap();
+        run_commands(&mut client, "TIERKV INGEST OPENMIGRATION 0 1 2").await;
+        world.backup_backend.set_faults([create_rule(fault, Method::Put, JOURNAL_PREFIX)]);
+        run_commands(&mut client, command).await;
+        promote_backup(&world).await.unwrap();
+        let store = open_backup(&world).await.unwrap().store;
+        let head = tierkv_engine::read_head(&store, 0).await.unwrap();
+        assert_eq!(head.manifest.ledger.as_ref().unwrap().open_migrations.len(), 1);
+    }
+    let mut parameters = create_parameters(1);
+    parameters.node.server.write_timeout = (3 * SECOND).into();
+    check_rule("migration_ignores_journal", parameters.clone(), |world| {
+        check_end(world, Fault::Timeout, "TIERKV INGEST CLOSEMIGRATION 0 1")
+    });
+    check_rule("migration_ignores_journal", parameters, |world| {
+        check_end(world, Fault::Unavailable, "TIERKV INGEST CLOSEMIGRATION 0 1 RAISEFLOOR")
+    });
+}
