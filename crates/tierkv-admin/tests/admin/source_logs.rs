@@ -16,7 +16,10 @@ async fn restored_log_is_not_dropped_because_another_source_log_is_lost() {
     drop(owner);
     let (objects, [first, second]) = (bucket.take_snapshot(), [&log_keys[1], &log_keys[3]]);
     bucket.backend.remove_object(first);
-    assert_eq!(bucket.read_values().await[1], None);
+    // The second owner replaces the older manifest, which also names the logs.
+    for _ in 0..2 {
+        assert_eq!(bucket.read_values().await[1], None);
+    }
     bucket.backend.remove_object(second);
     bucket.backend.write_object(first, objects[first].clone());
 
