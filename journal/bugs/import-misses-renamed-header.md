@@ -1,9 +1,9 @@
 # A joined CSV file stored values in the wrong fields
 
 - ID: 0.3/tools-5
-- State: fixed
+- State: partly fixed
 - Found by: an independent model tester of the operator's tools
-- Test: `test_import_refuses_joined_files_with_different_headers` in `tests/known_bugs/test_imports.py`
+- Test: `test_import_refuses_joined_files_with_different_headers` and the expected failure `test_known_bug_import_refuses_a_second_header_with_other_names` in `tests/known_bugs/test_imports.py`
 
 ## Symptom
 

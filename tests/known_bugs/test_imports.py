@@ -84,6 +84,14 @@ def test_import_refuses_joined_files_with_different_headers(
     check_promise(score != "9000", "the limit is stored as the score")
 
 
+@pytest.mark.known_bug("0.3/tools-5")
+@pytest.mark.parametrize("header", ["card_id,limit,score", "key,credit_limit,risk_score"])
+def test_known_bug_import_refuses_a_second_header_with_other_names(
+    deployment: Deployment, has_trigger: bool, header: str
+) -> None:
+    test_import_refuses_joined_files_with_different_headers(deployment, has_trigger, header)
+
+
 def test_migration_accepts_a_resp3_url(deployment: Deployment, has_trigger: bool) -> None:
     deployment.create_cluster()
     source, url = start_source(deployment)
