@@ -1,6 +1,6 @@
 # A user without the read right read members through range removals
 
-- ID: 0.3/stress-11, connectors-9
+- ID: 0.3/stress-11, 0.3/connectors-9
 - State: fixed
 - Found by: two independent model testers, of access rules and of clients
 - Test: `reads_and_writes_need_their_own_rights` in `crates/tierkv-server/tests/server/access_rules.rs`

@@ -1,6 +1,6 @@
 # A client of database 1 read and replaced the keys of database 0
 
-- ID: connectors-8
+- ID: 0.3/connectors-8
 - State: fixed
 - Found by: an independent model tester of client libraries
 - Test: `connection_that_selects_another_database_reaches_no_data` in `crates/tierkv-server/tests/server/commands.rs`

@@ -1,6 +1,6 @@
 # A discarded ioredis transaction applied its script alone
 
-- ID: connectors-1
+- ID: 0.3/connectors-1
 - State: fixed
 - Found by: an independent model tester of client libraries
 - Test: `unknown_script_in_a_transaction_fails_only_its_exec` in `crates/tierkv-server/tests/server/stored_scripts.rs`
