@@ -148,22 +148,18 @@ impl Deployment {
     }
 
     /// Tells the cluster, as an operator would, that the wiped cache directories are destroyed.
-    /// A failure for one node does not skip the others.
     pub fn forget_former_caches(&self) -> anyhow::Result<()> {
-        let forget_caches = |node: &Node| {
+        for node in &self.nodes {
             let arguments = ["node", "forget", &node.id, "--former-caches"];
-            match run_command(&mut self.launcher.create_command(&arguments)) {
-                // A node without a process has nothing to forget until its next one has registered.
-                Err(error)
-                    if node.process.lock().is_none()
-                        && format!("{error:#}").contains("has registered no former cache") =>
-                {
-                    Ok(())
-                }
-                result => result.map(drop),
+            // This error means that nothing is left to forget, and that the node answered no ping. The
+            // peer relays drop a tool's datagrams, so a running node gets it too.
+            if let Err(error) = run_command(&mut self.launcher.create_command(&arguments))
+                && !format!("{error:#}").contains("has registered no former cache directory")
+            {
+                return Err(error);
             }
-        };
-        self.nodes.iter().map(forget_caches).fold(Ok(()), Result::and)
+        }
+        Ok(())
     }
 
     /// Makes the node's next process run the binary under test instead of `--old-binary`.
