@@ -1,0 +1,18 @@
+# The graceful stop of another node fails a rate-limited pipeline
+
+- ID: 0.3/final-check-5
+- State: open; a side effect of the fix of [the rate limit's delays](rate-limit-delays-replies.md)
+- Found by: an independent model tester of the fixes
+- Test: none that is dependable yet
+
+## Symptom
+
+A pipeline of 4,500 `SET`s waited for a limit of 500 commands a second, with no other client. Another node got `SIGTERM` after 3 s. In two runs, 785 and 766 writes got `UNAVAILABLE`, although a graceful stop should only delay commands. 0.3.0 refused none.
+
+## Cause
+
+A write that has waited 2 s counts as one of a closed connection, and the activation of a namespace is a conflict for each of its keys.
+
+## Fix
+
+Not tried. Keep a limited user's pipelines shorter than 2 s of its rate.
