@@ -7,7 +7,7 @@
 
 ## Symptom
 
-A pipeline of 1,100 `SET`s waited for a limit of 100 commands a second. After 5 s, another user overwrote all of its keys, while a third client wrote other keys in bulk. In two runs, 132 and 236 keys ended with the earlier value. An idle node and 0.3.0 had none.
+A pipeline of 1,100 `SET`s waited for a limit of 100 commands a second. After 5 s, another user overwrote all of its keys, while a third client wrote other keys in bulk. In two runs, 132 and 236 keys ended with the earlier value. An idle node and 0.3.0 had none. With 2,500 keys, 5 ended so without the third client too.
 
 ## Cause
 
