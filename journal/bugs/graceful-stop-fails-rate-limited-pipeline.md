@@ -3,7 +3,7 @@
 - ID: 0.3/final-check-5
 - State: open; a side effect of the fix of [the rate limit's delays](rate-limit-delays-replies.md)
 - Found by: an independent model tester of the fixes
-- Test: none that is dependable yet
+- Test: the expected failure `test_known_bug_limited_pipeline_succeeds_while_another_node_stops` in `tests/known_bugs/test_rate_limits.py`
 
 ## Symptom
 

@@ -3,7 +3,7 @@
 - ID: 0.3/final-check-6
 - State: open; a side effect of the fix of [failover beside dead entry-only nodes](dead-entry-nodes-prevent-failover.md)
 - Found by: an independent model tester of the fixes
-- Test: none that is dependable yet
+- Test: the expected failure `test_known_bug_node_that_reaches_only_an_entry_node_advises_no_forget` in `tests/known_bugs/test_partitions.py`
 
 ## Symptom
 

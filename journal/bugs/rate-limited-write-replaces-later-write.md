@@ -3,7 +3,7 @@
 - ID: 0.3/final-check-1
 - State: open; a side effect of the fix of [the rate limit's delays](rate-limit-delays-replies.md)
 - Found by: an independent model tester of the fixes
-- Test: none that is dependable yet
+- Test: the expected failure `test_known_bug_delayed_write_does_not_replace_a_later_write_on_a_busy_node` in `tests/known_bugs/test_rate_limits.py`
 
 ## Symptom
 

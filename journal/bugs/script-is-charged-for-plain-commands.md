@@ -3,7 +3,7 @@
 - ID: 0.3/final-check-3
 - State: open; the [fix for short scripts](transaction-blocks-event-loop.md) covers only those of up to 2,000 steps
 - Found by: an independent model tester of the fixes
-- Test: none that is dependable yet
+- Test: the expected failure `test_known_bug_script_is_not_charged_for_the_plain_commands_of_its_transaction` in `tests/known_bugs/test_work_limits.py`
 
 ## Symptom
 

@@ -3,7 +3,7 @@
 - ID: 0.3/final-check-2
 - State: open; a side effect of the fix of [the rate limit's delays](rate-limit-delays-replies.md)
 - Found by: an independent model tester of the fixes
-- Test: none that is dependable yet
+- Test: the expected failure `test_known_bug_limited_pipeline_succeeds_beside_deletes_of_other_keys` in `tests/known_bugs/test_rate_limits.py`
 
 ## Symptom
 

@@ -1,6 +1,7 @@
 """The harness of the tests of known bugs: nodes, tools, a bucket and a firewall."""
 
 import itertools
+import os
 import shutil
 import signal
 import subprocess
@@ -118,6 +119,11 @@ class Deployment(Cluster):
     def read_peak_mib(self, index: int = 0) -> int:
         status = Path(f"/proc/{self.nodes[index].pid}/status").read_text()
         return int(status.partition("VmHWM:")[2].split()[0]) >> 10
+
+    def read_cpu_seconds(self, index: int = 0) -> float:
+        fields = Path(f"/proc/{self.nodes[index].pid}/stat").read_text().rpartition(")")[2].split()
+        user_ticks, system_ticks = map(int, fields[11:13])
+        return (user_ticks + system_ticks) / os.sysconf("SC_CLK_TCK")
 
     def connect(self, index: int = 0, user: str = "default", port: int | None = None) -> Connection:
         """Connect to `port`, by default to the endpoint of node `index`."""

@@ -2,7 +2,7 @@
 
 import pytest
 
-from connection import ErrorReply
+from connection import Command, ErrorReply, list_errors
 from deployment import Deployment, check_promise
 
 # Several times the limit of a script, because a debug build is slower.
@@ -48,3 +48,30 @@ def test_known_bug_transaction_that_succeeded_can_be_repeated(
     assert not isinstance(set_bits(0), ErrorReply)
     reply = set_bits(0 if has_trigger else 1)
     check_promise(not isinstance(reply, ErrorReply), f"EXEC got: {reply}")
+
+
+@pytest.mark.known_bug("0.3/final-check-3")
+def test_known_bug_script_is_not_charged_for_the_plain_commands_of_its_transaction(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    connection = deployment.create_cluster(write_timeout="30s")
+    members = [each for number in range(20_000) for each in (number, number)]
+    deployment.retry_commands([("ZADD", "{a}source", *members)])
+    plain: list[Command] = [
+        ("COPY", "{a}source", "{a}copy", "REPLACE"),
+        ("ZREMRANGEBYRANK", "{a}copy", 0, 10_000),
+    ]
+    script: Command = ("EVAL", "for i = 1, 3000 do end return 1", 1, "{a}copy")
+    # The transaction grows until it uses 1.2 s, between the CPU time limits of scripts and transactions.
+    script_count, cpu_seconds = 4, 0.0
+    errors: list[ErrorReply] = []
+    while not errors and cpu_seconds < 1.2 and script_count < 2000:
+        script_count = script_count * 3 // 2
+        interleaved = [script, *plain] * script_count
+        scripts_first = [script] * script_count + plain * script_count
+        initial_cpu_seconds = deployment.read_cpu_seconds()
+        replies = connection.run_transaction(interleaved if has_trigger else scripts_first)
+        cpu_seconds = deployment.read_cpu_seconds() - initial_cpu_seconds
+        assert not isinstance(replies, ErrorReply), replies
+        errors = list_errors(replies)
+    check_promise(not errors, f"{len(errors)} of {script_count} scripts got: {set(errors)}")
