@@ -19,4 +19,6 @@ Unless the cluster is stopped, a pass copies a namespace only once its head has 
 
 ## Cost
 
-After a change of the record, a new `backup` process waits for each namespace's owner. Unless it has changed the location itself, that wait ends after 30 s; without that limit, a crashed cluster could not be copied.
+After a change of the record, a new `backup` process waits for each namespace's owner. So [a crashed cluster cannot be copied](crashed-cluster-is-not-copied-after-configure.md) after such a change.
+
+Ending that wait after 30 s was tried and undone. A model tester killed and repeated the command while one owner was cut off, and that owner's later deletes returned in a promotion (0.3/tools-check-1). `repeated_pass_does_not_succeed_before_the_owner_knows_the_new_location` in `tests/simulation/tests/simulation/backups.rs` covers it.

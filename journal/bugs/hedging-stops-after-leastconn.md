@@ -1,7 +1,7 @@
 # The Python package stopped hedging after a balancer had sent 12 connections to one node
 
 - ID: 0.3/clients-11
-- State: fixed
+- State: partly fixed
 - Found by: an independent model tester
 - Test: `test_hedging_resumes_after_many_connections_have_reached_one_node` in `tests/clients/test_hedged_fetches.py`
 
@@ -20,3 +20,5 @@ For each 0.5 s of a stall, a hedge may open one more connection. Letting the ass
 ## Cost
 
 While its only node stalls, a client opens two connections a second, up to its limit.
+
+Behind the shipped haproxy, the tester's case still fails 20 to 22 of 100 fetches, all within 4.5 s of the freeze. That matches the time for which [its health check](haproxy-keeps-connections-of-lost-node.md) sends new connections to the frozen node. This remainder has no test.

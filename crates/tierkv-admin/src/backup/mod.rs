@@ -53,8 +53,6 @@ const LISTED_NAMESPACE_COUNT: usize = 4;
 const MAX_COPIED_BYTES: u64 = 1 << 30;
 /// A node of a large cluster reads the cluster record less often than once a minute.
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(120);
-/// A killed process may just have changed the location, but the owners may also be down.
-const ADOPTION_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// A namespace fails after this many attempts in a row that copied nothing new.
 const MAX_ATTEMPT_COUNT: u32 = 5;
@@ -108,9 +106,8 @@ pub struct Backup {
     source: Admin,
     copy: Admin,
     source_state: parking_lot::Mutex<SourceState>,
-    /// A revision of the source's cluster record that has this backup's location, and the end of the wait
-    /// for it. That is `None` if this process has changed the location.
-    registered_revision: OnceLock<(u64, Option<Instant>)>,
+    /// A revision of the source's cluster record that has this backup's location.
+    registered_revision: OnceLock<u64>,
     source_context: Arc<TreeContext>,
     namespaces: Vec<Mutex<NamespaceState>>,
     proven_scripts: Mutex<BTreeSet<String>>,
@@ -172,9 +169,7 @@ impl Backup {
         let script_keys = scripts::list_scripts(store).await?;
         self.check_fence().await?;
         let record = self.source.copy_record(&self.copy.store, self.id).await?;
-        let is_unchanged = self.source.cluster_record.backup == record.backup;
-        let deadline = is_unchanged.then(|| Instant::now() + ADOPTION_TIMEOUT);
-        self.registered_revision.get_or_init(|| (record.revision, deadline));
+        self.registered_revision.get_or_init(|| record.revision);
         let problems = self.copy_scripts(&script_keys).await?;
         Ok(PassStart { start_ms, journal_keys, record, problems })
     }

@@ -167,10 +167,7 @@ impl Backup {
             "it belongs to another cluster"
         );
         // An owner with an earlier revision may journal to the backup's former server.
-        let is_adopted = self.registered_revision.get().is_none_or(|(revision, deadline)| {
-            *revision <= source.settings_revision
-                || deadline.is_some_and(|time| time <= tokio::time::Instant::now())
-        });
+        let is_adopted = self.registered_revision.get() <= Some(&source.settings_revision);
         ensure!(is_adopted || source_state != SourceState::MayRun, NotAnnounced);
         let Some(head) = pair.get_newest() else {
             let is_complete = match source_state {
