@@ -1,9 +1,9 @@
 # Acknowledged deletes return after a repeated move of the backup
 
 - ID: 0.3/tools-check-1
-- State: open; a side effect of the 30 s limit in the fix of [deletes that went to the former server](deletes-go-to-former-backup-server.md)
+- State: fixed
 - Found by: an independent model tester of the fixes
-- Test: none that is dependable yet
+- Test: `repeated_pass_does_not_succeed_before_the_owner_knows_the_new_location` in `tests/simulation/tests/simulation/backups.rs`
 
 ## Symptom
 
@@ -12,8 +12,12 @@ A promotion of the new backup before another pass restored those keys, and repor
 
 ## Cause
 
-`start_pass` takes an unchanged location as proof that the owners know it, so `ADOPTION_TIMEOUT` applies to every rerun. An owner does not check the record's revision before it acknowledges a delete.
+A pass took an unchanged location as proof that the owners knew it, and ended [its wait for them](deletes-go-to-former-backup-server.md) after 30 s. An owner does not check the record's revision before it acknowledges a delete.
 
 ## Fix
 
-Not tried. After a move, run another pass while all owners reach the store.
+That limit is removed.
+
+## Cost
+
+[A crashed cluster cannot be copied](crashed-cluster-is-not-copied-after-configure.md) after a change of its record.
