@@ -1,5 +1,6 @@
 # Forwarded writes take their owner over `client_buffer_limit`
 
+- ID: 0.3/request-path-3
 - State: fixed
 - Found by: the simulation, after another change had altered its seeds
 - Test: `pipelines_stay_within_small_client_buffers` in `tests/simulation/tests/simulation/request_path.rs`
