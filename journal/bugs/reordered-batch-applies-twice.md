@@ -1,9 +1,9 @@
-# `execute_batch` applies every write again if its repeat has another order
+# `execute_batch` applied every write again if its repeat had another order
 
 - ID: 0.3/connectors-4
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: `test_known_bug_the_repeat_of_a_batch_may_have_another_order` in `tests/clients/test_package_repeats.py`
+- Test: `test_the_repeat_of_a_batch_in_another_order_changes_nothing` in `tests/clients/test_package_repeats.py`
 
 ## Symptom
 
@@ -11,12 +11,15 @@ A consumer built its batch from a Python `set`, and repeated it with the stored 
 
 ## Cause
 
-The ID of each write is derived from its index. Records belong to a slot, so the repeat finds none.
+The ID of each write is derived from its index. Records belong to a slot, so the repeat found none.
 
-## Attempts
+## Fix
 
-Deriving the ID from the write's first key fixed it, and was undone (0.3/core-check-4). Those IDs differ from the ones of 0.3.0, so a consumer that replayed a batch after the upgrade of its package applied it twice, although it followed the manual. `test_the_ids_of_a_batch_equal_those_of_release_0_3_0` now pins the IDs.
+A batch first commits one request without an effect, whose arguments hold a digest of the order of its keys. Its slot is that of the shortest key, so a repeat in another order finds its record, and is refused like any ID with other arguments.
 
-A further request could record the batch's order, so that a reordered repeat fails. It would have to commit before the writes of every call with a stored ID, and no command records an argument without a read right or an effect. It was not tried.
+Deriving each ID from its key was tried first, and undone (0.3/core-check-4): a consumer that replayed a batch after the upgrade of its package applied it twice. `test_the_ids_of_a_batch_equal_those_of_release_0_3_0` pins the IDs.
 
-The manual and the docstring now require the same order.
+## Cost
+
+A batch of several writes takes two commits, and waits for the namespace of its shortest key. Once the record of the order is erased, a repeat raises `ExpiredRequestIdError` instead of `UsedRequestIdError`.
+The order of a batch that the package 0.3.0 sent is not recorded.

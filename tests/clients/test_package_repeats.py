@@ -107,7 +107,9 @@ def test_a_batch_has_the_outcome_of_its_least_certain_write(
 ) -> None:
     messages = [message, "EXPIREDID a request with this ID already ran"]
     replies = list(map(redis.ResponseError, messages))
-    monkeypatch.setattr(EndpointRouter, "send_requests", lambda *_: replies)
+    # The first request records the order of the batch.
+    results = iter([[0], replies])
+    monkeypatch.setattr(EndpointRouter, "send_requests", lambda *_: next(results))
     with (
         tierkv.Client.from_url(url, retry_timeout=0) as client,
         pytest.raises(tierkv.IndeterminateError) as failure,
@@ -122,15 +124,32 @@ def test_the_ids_of_a_batch_equal_those_of_release_0_3_0(url: str) -> None:
     with tierkv.Client.from_url(url) as client:
         assert client.execute_once("INCR", "released", request_id=first_id) == 1
         assert client.execute_batch([("INCR", "released")], request_id=batch_id) == [1]
+        commands = [("INCR", "released"), ("INCR", "unsent")]
+        assert client.execute_batch(commands, request_id=batch_id) == [1, 1]
 
 
-@pytest.mark.xfail(reason="0.3/connectors-4", strict=True, raises=AssertionError)
-def test_known_bug_the_repeat_of_a_batch_may_have_another_order(url: str) -> None:
-    commands: list[tierkv.Command] = [("INCR", f"reordered:{index}") for index in range(10)]
+@pytest.mark.parametrize("prefix", ["reordered:", "{reordered}", "{}", "{", "}", "\x00"])
+def test_the_repeat_of_a_batch_in_another_order_changes_nothing(url: str, prefix: str) -> None:
+    keys = [f"{prefix}{index}" for index in range(10)]
+    commands: list[tierkv.Command] = [("INCR", key) for key in keys]
     request_id = tierkv.create_request_id()
     with tierkv.Client.from_url(url) as client:
-        for ordered_commands in [commands, commands[::-1]]:
-            assert client.execute_batch(ordered_commands, request_id=request_id) == [1] * 10
+        assert client.execute_batch(commands, request_id=request_id) == [1] * 10
+        for reordered in [commands[::-1], [*commands[:8], commands[9], commands[8]]]:
+            with pytest.raises(redis.ResponseError, match="used with other arguments"):
+                client.execute_batch(reordered, request_id=request_id)
+        assert client.execute_batch(commands, request_id=request_id) == [1] * 10
+        assert [client.redis.get(key) for key in keys] == [b"1"] * 10
+
+
+def test_a_batch_whose_order_is_erased_does_not_run(
+    url: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    results = iter([[redis.ResponseError("EXPIREDID a request with this ID already ran")]])
+    monkeypatch.setattr(EndpointRouter, "send_requests", lambda *_: next(results))
+    with tierkv.Client.from_url(url) as client, pytest.raises(tierkv.IndeterminateError) as failure:
+        client.execute_batch([("INCR", "first"), ("INCR", "second")])
+    assert type(failure.value) is tierkv.ExpiredRequestIdError
 
 
 def test_the_repeat_of_a_script_that_returned_an_error_fails_too(url: str) -> None:

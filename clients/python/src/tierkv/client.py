@@ -4,14 +4,21 @@ import hashlib
 import time
 import uuid
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
 from itertools import chain
 from typing import Any, TypeVar
 
 from redis import Redis, RedisCluster
 from redis.crc import key_slot
-from redis.exceptions import AuthenticationError, MovedError, RedisClusterException
+from redis.exceptions import (
+    AuthenticationError,
+    MovedError,
+    NoPermissionError,
+    RedisClusterException,
+)
 from redis.typing import EncodableT, KeyT
 
+from tierkv.batch_order import create_order_requests
 from tierkv.command_table import list_keys
 from tierkv.errors import (
     CLIENT_ERRORS,
@@ -111,8 +118,8 @@ class Client:
         """Run independent writes in one pipeline, each exactly once. They can apply in any order.
 
         The reply of an invalid command is an exception. To resolve an `IndeterminateError`,
-        repeat the whole batch with its `request_id`, which must be a UUID. A repeat must list the
-        commands in the same order, or they apply again.
+        repeat the whole batch with its `request_id`, which must be a UUID. A repeat that lists the
+        keys in another order raises `ResponseError`, and changes nothing.
         """
         encoded = [self._encode_command(command) for command in commands]
         keys = [list_keys(arguments)[0] for arguments in encoded]
@@ -124,6 +131,8 @@ class Client:
             (key, ("ONCE", key, _derive_request_id(batch_id, index), *encoded[index]))
             for index, key in enumerate(keys)
         ]
+        if len(keys) > 1:
+            self._record_order(keys, batch_id)
         replies: dict[int, Any] = {}
 
         def send_unanswered(batch_id: str, is_repeat: bool) -> list[Any]:
@@ -189,6 +198,22 @@ class Client:
                 raise NotErasedError(str(error)) from error
             raise
         return self._decode(state) == "complete"
+
+    def _record_order(self, keys: Sequence[bytes], batch_id: str) -> None:
+        """Return once `keys` is known to be the only order in which the batch runs."""
+
+        def send_order_request(batch_id: str, _: bool) -> None:
+            for key, command in create_order_requests(keys, _derive_request_id(batch_id, -1)):
+                # The write of this key is refused too, and the others must run.
+                with suppress(NoPermissionError):
+                    self._send_commands(key, command)
+                    return
+
+        try:
+            self._run_once(batch_id, send_order_request)
+        except UsedRequestIdError as error:
+            # The record of the order is erased, and it does not show that any write ran.
+            raise ExpiredRequestIdError(batch_id) from error
 
     def _decode(self, reply: bytes | str) -> str:
         return str(self.redis.get_encoder().decode(reply, force=True))
