@@ -146,8 +146,9 @@ impl Session {
                 routing => matches!(routing, Some(Routing::Refused(Failure::Redirect(_)))),
             };
         let mut transaction = self.transaction.take().expect("a transaction is open");
-        transaction.script.needs_once_element =
-            transaction.script.once.is_some() && self.needs_once_element();
+        let has_watch = watched_slot.is_some() || proxy_watch.is_some();
+        transaction.script.needs_once_element = transaction.script.once.is_some()
+            && self.needs_once_element(&transaction.script, has_watch);
         let mut missing_watch = self.find_missing_watch(&transaction.script);
         // A library may have resent a transaction that has committed. Its request record then answers.
         if transaction.script.once.is_some() && self.is_watch_required() {

@@ -317,14 +317,51 @@ async fn once_has_an_element_only_for_the_libraries_that_need_one() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn once_has_an_element_for_undeclared_redis_py_that_watches() {
+    let [entry, owner] = Deployment::default().start_nodes().await;
+    let paths = [(&owner, Port::Cluster), (&owner, Port::Proxy), (&entry, Port::Proxy)];
+    for (index, (node, port)) in paths.into_iter().enumerate() {
+        let key = format!("{}{index}", owner.find_owned_key());
+        let mut client = node.connect_to_port(port);
+        client.call("CLIENT SETINFO LIB-NAME redis-py").await;
+        assert_eq!(client.call(&format!("WATCH {key}")).await, "+OK");
+        let commands = ["MULTI", &format!("ONCE {key} id{key}"), &format!("INCR {key}"), "EXEC"];
+        assert_eq!(client.run_pipeline(&commands).await[3], "*[+OK :1]");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn once_has_an_element_if_node_redis_would_convert_the_wrong_reply() {
+    let [node] = Deployment::default().start_nodes().await;
+    let cases = [
+        (2, "INCR {k}count", "SMEMBERS {k}set", false),
+        (2, "ZADD k 1 a", "ZCARD k", false),
+        (2, "ZADD k 1 a", "ZRANGE k 0 -1", true),
+        (3, "ZADD k 1 a", "ZRANGE k 0 -1", false),
+        (3, "ZRANGE k 0 -1", "SADD {k}set a", false),
+        (3, "ZRANGE k 0 -1 WITHSCORES", "SADD {k}set a", true),
+        (3, "SADD {k}set a", "ZRANGE k 0 -1 WITHSCORES", false),
+        (3, "ZPOPMIN k", "EXPIRE k 100", true),
+    ];
+    for (index, (protocol, first, second, has_element)) in cases.into_iter().enumerate() {
+        let mut client = node.connect_to_port(Port::Proxy);
+        client.call(&format!("HELLO {protocol}")).await;
+        client.call("CLIENT SETINFO LIB-NAME node-redis").await;
+        let commands = ["MULTI", &format!("ONCE k id{index}"), first, second, "EXEC"];
+        let reply = client.run_pipeline(&commands).await.pop().unwrap();
+        assert!(reply.starts_with("*["), "{reply}");
+        assert_eq!(reply.starts_with("*[+OK "), has_element, "{first}, {second}: {reply}");
+    }
+}
+
 /// Known issue: journal/bugs/once-shifts-transaction-replies.md
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "node-redis needs an element for each queued command")]
-async fn known_bug_once_has_an_element_for_node_redis() {
+#[should_panic(expected = "redis-py needs an element for each queued command")]
+async fn known_bug_once_has_an_element_for_redis_py_without_a_watch() {
     let [node] = Deployment::default().start_nodes().await;
-    let commands =
-        ["CLIENT SETINFO LIB-NAME node-redis", "MULTI", "ONCE key id", "INCR key", "EXEC"];
+    let commands = ["CLIENT SETINFO LIB-NAME redis-py", "MULTI", "ONCE key id", "INCR key", "EXEC"];
     let replies = node.connect_to_port(Port::Proxy).run_pipeline(&commands).await;
     assert!(replies[4].ends_with(":1]"), "{replies:?}");
-    assert_eq!(replies[4], "*[+OK :1]", "node-redis needs an element for each queued command");
+    assert_eq!(replies[4], "*[+OK :1]", "redis-py needs an element for each queued command");
 }
