@@ -11,8 +11,7 @@ from deployment import Deployment, check_promise, holds_within
 from tools.launcher import wait_until
 
 
-@pytest.mark.known_bug("0.3/clients-5")
-def test_known_bug_script_can_be_replayed_after_its_user_gains_a_prefix(
+def test_script_can_be_replayed_after_its_user_gains_a_prefix(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     deployment.write_users('read_prefixes = ["card:"]')
@@ -28,7 +27,9 @@ def test_known_bug_script_can_be_replayed_after_its_user_gains_a_prefix(
             "the reload of the users",
         )
     reply = deployment.connect(user="job").run_command(*request)
-    check_promise(reply == 1, f"the replay got: {reply}")
+    is_expected = str(reply).startswith("APPLIED") if has_trigger else reply == 1
+    check_promise(is_expected, f"the replay got: {reply}")
+    assert deployment.connect().run_command("GET", "card:1") == "1"
 
 
 @pytest.mark.known_bug("0.3/restore-check-6")

@@ -15,6 +15,29 @@ pub const MAX_REPLY_BYTES: usize = 256 << 20;
 const PAIR_ARRAY_MARKER: u8 = b'&';
 const PAIR_MARKER: u8 = b'^';
 
+/// Returns the offset of each element of `stored_reply`, or `None` if it is no well-formed array.
+pub fn list_element_offsets(stored_reply: &[u8]) -> Option<Vec<usize>> {
+    let (mut offsets, mut offset, mut nested_count) = (Vec::new(), 0, 0_usize);
+    (stored_reply.first() == Some(&b'*')).then_some(())?;
+    while let Some(rest @ [marker, ..]) = stored_reply.get(offset..) {
+        let line_length = rest.iter().position(|byte| *byte == b'\n')? + 1;
+        let text = rest.get(1..line_length.checked_sub(2)?)?;
+        let parse_length = || Some(u32::try_from(parse_integer(text)?.max(0)).ok()? as usize);
+        if offset > 0 {
+            offsets.extend((nested_count == 0).then_some(offset));
+            nested_count = nested_count.saturating_sub(1);
+            match *marker {
+                b'*' | b'~' | PAIR_ARRAY_MARKER | PAIR_MARKER => nested_count += parse_length()?,
+                b'%' => nested_count += 2 * parse_length()?,
+                b'$' | b'=' => offset += parse_length()? + 2,
+                _ => {}
+            }
+        }
+        offset += line_length;
+    }
+    (offset == stored_reply.len() && nested_count == 0).then_some(offsets)
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Protocol {
     #[default]

@@ -41,6 +41,8 @@ pub enum Feature {
     RestoreHistory = 18,
     /// The name of a stored script can end with the generation in which it was loaded.
     ScriptGenerations = 19,
+    /// A request record tells the rights of a script's user from its arguments.
+    SeparateRights = 21,
 }
 
 impl Feature {
@@ -58,6 +60,7 @@ impl Feature {
         Self::Snapshots,
         Self::Scripts,
         Self::ScriptGenerations,
+        Self::SeparateRights,
         Self::ReplicaFeed,
         Self::PrefixDrops,
         Self::RestoreHistory,

@@ -3,6 +3,7 @@
 use bytes::{Buf, BufMut};
 
 use crate::error::FormatError;
+use crate::features::{Feature, FeatureSet};
 use crate::key::{Key, Position, make_position};
 use crate::record::{Expiry, Record, RecordKind, Retention};
 
@@ -11,12 +12,26 @@ type Digest = [u8; 16];
 /// The start of 2016, when the format was defined. An ID with an earlier time is a zero-padded name.
 const EARLIEST_ULID_MS: u64 = 1_451_606_400_000;
 
+/// Only this many first bytes of an argument digest depend on the rights of the request's scripts.
+const RIGHTS_TAG_BYTES: usize = 4;
+
+/// How a request differs from the first one with its ID.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RequestMatch {
+    Equal,
+    OtherRights,
+    OtherArguments,
+}
+
 /// The keyed digests of a client's request ID and of the request's arguments.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct RequestId {
     position: Position,
     id_digest: Digest,
+    /// The digest that a new record stores.
     pub argument_digest: Digest,
+    /// The digest of the same request in the other of the two forms that [`Self::add_rights`] creates.
+    equivalent_digest: Digest,
     /// The Unix time in a UUIDv7 or ULID. Records of other IDs are kept forever.
     pub id_time_ms: Option<u64>,
 }
@@ -31,11 +46,46 @@ impl RequestId {
     ) -> Self {
         let id_digest = compute_digest(secret, b"request id", [id]);
         let hash = (&id_digest[..]).get_u64_le();
+        let argument_digest = compute_digest(secret, &id_digest, arguments);
         Self {
             position: make_position(slot, hash, true),
             id_digest,
-            argument_digest: compute_digest(secret, &id_digest, arguments),
+            argument_digest,
+            equivalent_digest: argument_digest,
             id_time_ms: str::from_utf8(id).ok().and_then(parse_id_time_ms),
+        }
+    }
+
+    /// Makes the digest depend on the `rights` of the request's scripts, which were empty in its arguments.
+    /// `arguments` include them, for the form that is stored without [`Feature::SeparateRights`].
+    pub fn add_rights<'a>(
+        &mut self,
+        secret: &[u8; 32],
+        features: FeatureSet,
+        rights: impl IntoIterator<Item = &'a [u8]>,
+        arguments: impl IntoIterator<Item = &'a [u8]>,
+    ) {
+        let rights_digest = compute_digest(secret, b"rights", rights);
+        for (byte, tag) in self.argument_digest.iter_mut().zip(&rights_digest[..RIGHTS_TAG_BYTES]) {
+            *byte ^= tag;
+        }
+        self.equivalent_digest = compute_digest(secret, &self.id_digest, arguments);
+        if !features.contains(Feature::SeparateRights) {
+            std::mem::swap(&mut self.argument_digest, &mut self.equivalent_digest);
+        }
+    }
+
+    /// Compares this request with the one whose record has `stored_digest`.
+    pub fn compare_digest(&self, stored_digest: &Digest) -> RequestMatch {
+        let digests = [self.argument_digest, self.equivalent_digest];
+        let has_same_arguments =
+            |digest: &Digest| digest[RIGHTS_TAG_BYTES..] == stored_digest[RIGHTS_TAG_BYTES..];
+        if digests.contains(stored_digest) {
+            RequestMatch::Equal
+        } else if digests.iter().any(has_same_arguments) {
+            RequestMatch::OtherRights
+        } else {
+            RequestMatch::OtherArguments
         }
     }
 
@@ -192,6 +242,26 @@ mod tests {
         let (first, second) = (create_id([b"ab", b"c"]), create_id([b"a", b"bc"]));
         assert!(first.get_key() == second.get_key() && first.get_key().get_slot() == 5);
         assert_ne!(first.argument_digest, second.argument_digest);
+    }
+
+    #[test]
+    fn both_forms_of_a_digest_match_and_only_the_new_one_separates_the_rights() {
+        let create_id = |text: &[u8], rights: &[u8], features| {
+            let mut id = RequestId::new(&[1; 32], 5, b"id", [text, b""]);
+            id.add_rights(&[1; 32], features, [rights], [text, rights]);
+            id
+        };
+        let released = RequestId::new(&[1; 32], 5, b"id", [&b"text"[..], b"a"]).argument_digest;
+        assert_eq!(create_id(b"text", b"a", FeatureSet::EMPTY).argument_digest, released);
+        let separate = create_id(b"text", b"a", FeatureSet::STABLE).argument_digest;
+        for features in [FeatureSet::EMPTY, FeatureSet::STABLE] {
+            let compare =
+                |text, rights, digest| create_id(text, rights, features).compare_digest(digest);
+            assert_eq!(compare(b"text", b"a", &released), RequestMatch::Equal);
+            assert_eq!(compare(b"text", b"a", &separate), RequestMatch::Equal);
+            assert_eq!(compare(b"text", b"b", &separate), RequestMatch::OtherRights);
+            assert_eq!(compare(b"other", b"a", &separate), RequestMatch::OtherArguments);
+        }
     }
 
     #[test]

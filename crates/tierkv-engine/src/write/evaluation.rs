@@ -1,7 +1,7 @@
 //! Runs the commands of one request against its inputs, and adds their writes to the open batch.
 
 use tierkv_format::hash::list_expiry_changes;
-use tierkv_format::request::RequestRecord;
+use tierkv_format::request::{RequestMatch, RequestRecord};
 use tierkv_format::{Feature, OwnedKey, Record, RecordKind, RequestId};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 
@@ -272,7 +272,7 @@ impl Writer {
                 state.horizon.record_request(batch, hidden_ms, u64::MAX);
             }
             let batch = input_batch.filter(|_| !is_bug_planted("early_failure_reply"));
-            let outcome = Outcome { reply, confirmation: Some(required_clock_ms) };
+            let outcome = Outcome::new(reply, Some(required_clock_ms));
             return Ok(Evaluation {
                 result: Ok(outcome),
                 batch: batch.unwrap_or(0),
@@ -323,7 +323,7 @@ impl Writer {
         });
         let batch = if is_bug_planted("ack_before_publish") { 0 } else { batch };
         Ok(Evaluation {
-            result: Ok(Outcome { reply, confirmation: None }),
+            result: Ok(Outcome::new(reply, None)),
             batch,
             may_apply: true,
             journal: journal.or(read_wait),
@@ -386,10 +386,13 @@ fn evaluate_repeat(request_id: &RequestId, input: &Input) -> Evaluation {
         "engine.repeat_of_queued_request"
     });
     let result = match RequestRecord::parse(input.record.get_value()).map(|record| record.outcome) {
-        Ok(Some((digest, reply))) if *digest == request_id.argument_digest => {
-            Ok(Outcome { reply: reply.to_vec(), confirmation: None })
-        }
-        Ok(Some(_)) => Err(WriteError::IdMismatch),
+        Ok(Some((digest, reply))) => match request_id.compare_digest(digest) {
+            RequestMatch::OtherArguments => Err(WriteError::IdMismatch),
+            request_match => Ok(Outcome {
+                has_other_rights: request_match == RequestMatch::OtherRights,
+                ..Outcome::new(reply.to_vec(), None)
+            }),
+        },
         Ok(None) => Err(WriteError::UsedId),
         Err(error) => Err(WriteError::Read(error.into())),
     };

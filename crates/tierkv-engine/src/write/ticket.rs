@@ -78,6 +78,14 @@ pub struct Outcome {
     /// Present if the request wrote nothing, so that no swap proves ownership. The caller must then
     /// confirm ownership (R1) with this required clock value before it replies.
     pub confirmation: Option<u64>,
+    /// `reply` is the recorded one of a user with other rights, so the client must not get its values.
+    pub has_other_rights: bool,
+}
+
+impl Outcome {
+    pub fn new(reply: Vec<u8>, confirmation: Option<u64>) -> Self {
+        Self { reply, confirmation, has_other_rights: false }
+    }
 }
 
 /// When the reply to a request of [`crate::Namespace::try_write`] may be sent.
@@ -137,7 +145,7 @@ impl Ticket {
     pub fn take_queued_reply(&mut self) -> Option<(u64, Vec<u8>)> {
         match &mut self.stage {
             Stage::Evaluated(Evaluation {
-                result: Ok(Outcome { reply, confirmation: None }),
+                result: Ok(Outcome { reply, confirmation: None, has_other_rights: false }),
                 batch,
                 may_apply: true,
                 journal: None,

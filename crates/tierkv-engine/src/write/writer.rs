@@ -284,7 +284,7 @@ impl Writer {
             ));
             self.context.commit_wakeup.notify_one();
             Evaluation {
-                result: Ok(Outcome { reply: Vec::new(), confirmation: None }),
+                result: Ok(Outcome::new(Vec::new(), None)),
                 batch,
                 may_apply: true,
                 journal: self.journal_deletes(JournalEntry {

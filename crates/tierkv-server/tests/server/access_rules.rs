@@ -265,8 +265,26 @@ async fn recorded_reply_of_a_script_is_only_for_users_with_the_same_rights() {
     for node in &nodes {
         connect_as(node, Port::Proxy, "a").await.check_pipeline(&[(&call, ":7")]).await;
         let reply = connect_as(node, Port::Proxy, "loader").await.call(&call).await;
-        assert!(reply.starts_with("-ERR") && !reply.contains('7'), "{reply}");
+        assert!(reply.starts_with("-APPLIED") && !reply.contains('7'), "{reply}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeat_with_other_rights_shows_each_failure_and_no_value() {
+    let [node] = create_deployment().start_nodes().await;
+    let first = "EVAL return{7,{7,7},redis.call('INCRBY','a:{t}',7)} 1 a:{t}";
+    let transaction = ["MULTI", "ONCE a:{t} id", first, "EVAL error(7) 1 a:{t}", "EXEC"];
+    let reply = connect_as(&node, Port::Proxy, "a").await.run_pipeline(&transaction).await.pop();
+    assert!(reply.unwrap().starts_with("*[*[:7 *[:7 :7] :7] -ERR"));
+    for user in ["root", "loader"] {
+        let mut client = connect_as(&node, Port::Proxy, user).await;
+        let reply = client.run_pipeline(&transaction).await.pop().unwrap();
+        assert!(reply.starts_with("*[-APPLIED") && !reply.contains('7'), "{reply}");
+        assert_eq!((reply.matches("-APPLIED").count(), reply.matches(" -ERR").count()), (1, 1));
+        let reply = client.call(&format!("ONCE a:{{t}} id {first}")).await;
+        assert!(reply.contains("other arguments"), "{reply}");
+    }
+    assert_eq!(connect_as(&node, Port::Proxy, "a").await.call("GET a:{t}").await, "$7");
 }
 
 #[tokio::test(start_paused = true)]

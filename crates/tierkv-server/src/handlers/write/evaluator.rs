@@ -16,6 +16,7 @@ use tierkv_lua::Outcome;
 use tierkv_runtime::instrument::record_probe;
 use tierkv_runtime::{MemoryPool, Reservation};
 
+pub(super) use self::recorded_reply::redact_values;
 use self::recorded_reply::{ReplyContent, ReplyParts, redact_reply};
 use super::keyspace::TransactionKeyspace;
 use super::script_runner::{EarlierRuns, ScriptRunner};

@@ -15,8 +15,6 @@ pub(crate) struct ScriptCaller<'a> {
 
 impl<'a> ScriptCaller<'a> {
     pub const ARGUMENT_COUNT: usize = 3;
-    /// The last arguments, which may differ between the repeats of one `ONCE` request.
-    pub const IDENTITY_ARGUMENT_COUNT: usize = 2;
 
     pub fn new(user: &'a User, address: &'a str) -> Self {
         let encoded_rights = user.rights.as_ref().map_or(&[][..], |rights| rights.get_encoded());

@@ -9,7 +9,7 @@ use tierkv_engine::{Admission, Evaluated, Outcome, Ticket, WriteError};
 use tierkv_format::Position;
 use tokio::time::{Instant, timeout_at};
 
-use super::evaluator::PendingReply;
+use super::evaluator::{PendingReply, redact_values};
 use super::script::{Script, Submission};
 use crate::connection::{
     Commit, Cost, OperationResult, ReleaseCondition, RemainingOperation, ReplyQueue, RequestBatch,
@@ -88,7 +88,7 @@ impl Submitter<'_> {
     /// Queues a rendered reply that reports data as expired at the unpublished time `clock_ms` (R4).
     #[cold]
     fn queue_clock_confirmation(&mut self, commit: Commit, clock_ms: u64) {
-        let outcome = Outcome { reply: self.replies.take_rendered(), confirmation: Some(clock_ms) };
+        let outcome = Outcome::new(self.replies.take_rendered(), Some(clock_ms));
         let (worker, guard) = (self.worker.clone(), self.guard.clone());
         let reservation = worker.server.client_memory.force_reserve(outcome.reply.len());
         self.replies.push_operation(self.label, Cost::default(), async move {
@@ -191,8 +191,9 @@ async fn finish_write(
     deadline: Instant,
 ) -> OperationResult {
     match result {
-        Ok(Outcome { reply, confirmation: None }) => Ok(reply),
-        Ok(Outcome { reply, confirmation: Some(required_clock_ms) }) => {
+        Ok(Outcome { reply, has_other_rights: true, .. }) => Ok(redact_values(&reply)),
+        Ok(Outcome { reply, confirmation: None, .. }) => Ok(reply),
+        Ok(Outcome { reply, confirmation: Some(required_clock_ms), .. }) => {
             let deadline = deadline + worker.server.config.hold_timeout.get();
             Box::pin(timeout_at(deadline, worker.confirm_ownership(guard, required_clock_ms)))
                 .await

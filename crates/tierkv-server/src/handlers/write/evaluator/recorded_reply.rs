@@ -1,6 +1,7 @@
 //! What a request record holds in place of a reply with stored data (W3).
 
 use smallvec::SmallVec;
+use tierkv_commands::list_element_offsets;
 
 const APPLIED_REPLY: &[u8] =
     b"-APPLIED this request already ran, and its reply is not kept because it held stored data\r\n";
@@ -52,4 +53,17 @@ pub(super) fn redact_reply(reply: &[u8], mut parts: ReplyParts) -> Option<Vec<u8
         });
     }
     Some(redacted)
+}
+
+/// Returns a recorded `reply` with only its errors, for a user whose rights differ from the first one's.
+pub(crate) fn redact_values(reply: &[u8]) -> Vec<u8> {
+    // A script's own array holds no error, or it would not have been recorded.
+    let starts = list_element_offsets(reply).unwrap_or_default();
+    let get_content = |start: usize| match reply.get(start) {
+        Some(b'-') => ReplyContent::Storable,
+        _ => ReplyContent::MayHoldData,
+    };
+    let starts = if starts.is_empty() { vec![0] } else { starts };
+    let parts = starts.into_iter().map(|start| (start, get_content(start))).collect();
+    redact_reply(reply, parts).unwrap_or_else(|| reply.to_vec())
 }
