@@ -1,7 +1,7 @@
-# Lua's string hash collides for long strings that differ in few bytes
+# Lua's string hash collided for long strings that differ in few bytes
 
 - ID: 0.3/assumptions-2
-- State: open; the stall of the event loop is fixed
+- State: fixed
 - Found by: an independent model tester
 - Test: `tests/known_bugs/test_script_strings.py`
 
@@ -15,10 +15,10 @@ Lua 5.1.5 hashes at most 32 bytes of a string. Finding an existing string alloca
 
 ## Fix
 
-Each argument is now a step, so the script ends at its limit of 0.5 s.
+The build script compiles Lua's unchanged source with `string_hash.h`, through Lua's `LUA_USER_H`. It replaces the function that interns strings, and hashes every byte.
 
-The collisions remain. The interpreter is the unchanged source in `mlua-sys`, and `lstring.c` has no setting for its hash. Hashing every byte needs a copy of that source in this repository, and changes the order of `pairs`.
+Each argument is also a step, so a script with deliberate collisions ends at its limit of 0.5 s.
 
 ## Cost
 
-None.
+The order of `pairs` changes for a table with a key of 32 bytes or more. Shorter strings keep their hash. Creating a long string reads it once more.
