@@ -1,9 +1,9 @@
-# A script in a transaction is charged the CPU time of the plain commands before it
+# A script in a transaction was charged the CPU time of the plain commands before it
 
 - ID: 0.3/final-check-3
-- State: open; the [fix for short scripts](transaction-blocks-event-loop.md) covers only those of up to 2,000 steps
+- State: fixed
 - Found by: an independent model tester of the fixes
-- Test: the expected failure `test_known_bug_script_is_not_charged_for_the_plain_commands_of_its_transaction` in `tests/known_bugs/test_work_limits.py`
+- Test: `test_script_is_not_charged_for_the_plain_commands_of_its_transaction` in `tests/known_bugs/test_work_limits.py`
 
 ## Symptom
 
@@ -11,8 +11,12 @@ A transaction alternated 230 scripts of 3,000 empty iterations with `ZUNIONSTORE
 
 ## Cause
 
-`CpuClock::measure_time` measures the thread since its first sample, which can be in an earlier script.
+`CpuClock::measure_time` measured the thread since its first sample, which could be in an earlier script.
 
 ## Fix
 
-Not tried. Put the scripts first, or split the transaction.
+Each script has a clock of its own, and the scripts of a request share the sum. A transaction without keys now has the limit of 3 s too.
+
+## Cost
+
+The first 5 ms of each script count only against that limit of its transaction.

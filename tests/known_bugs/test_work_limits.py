@@ -50,8 +50,7 @@ def test_known_bug_transaction_that_succeeded_can_be_repeated(
     check_promise(not isinstance(reply, ErrorReply), f"EXEC got: {reply}")
 
 
-@pytest.mark.known_bug("0.3/final-check-3")
-def test_known_bug_script_is_not_charged_for_the_plain_commands_of_its_transaction(
+def test_script_is_not_charged_for_the_plain_commands_of_its_transaction(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     connection = deployment.create_cluster(write_timeout="30s")

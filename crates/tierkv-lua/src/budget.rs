@@ -39,10 +39,13 @@ impl CpuClock {
     }
 }
 
-/// The steps that scripts have used. All of them must run on one thread.
+/// The steps that scripts have used.
 #[derive(Clone, Copy, Default)]
 pub struct Budget {
     step_count: u64,
+    /// The CPU time of the scripts that have ended.
+    earlier_cpu_time: Duration,
+    /// It measures only the running script, because other commands can run between two scripts.
     cpu_clock: CpuClock,
 }
 
@@ -60,7 +63,11 @@ impl Budget {
     }
 
     pub(crate) fn add_cpu_time(&mut self) {
-        let used_ns = self.cpu_clock.measure_time().as_nanos() as u64;
+        let used_ns = (self.earlier_cpu_time + self.cpu_clock.measure_time()).as_nanos() as u64;
         self.step_count = self.step_count.max(used_ns / MAX_NANOSECONDS_PER_STEP);
+    }
+
+    pub(crate) fn finish_script(&mut self) {
+        self.earlier_cpu_time += std::mem::take(&mut self.cpu_clock).used_time;
     }
 }

@@ -121,6 +121,7 @@ impl Context {
             status
         };
         budget.add_steps(self.unchecked_step_count.take() as u64);
+        budget.finish_script();
         for flag in [&self.is_guarded, &self.is_collecting_garbage, &self.has_large_block] {
             flag.set(false);
         }

@@ -69,15 +69,31 @@ async fn transaction_that_takes_too_much_cpu_time_is_refused_whole() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn short_scripts_of_one_transaction_share_the_cpu_time_limit() {
+async fn transaction_of_many_trims_is_refused_whole() {
     let node = start_single_node(ServerConfig::default()).await;
     let mut client = node.connect();
-    assert_eq!(client.call("SETBIT k 130000000 1").await, ":0");
-    // Each script copies the string.
-    let script = "redis.call('SETBIT','k',ARGV[1],1)return(redis.call('SETBIT','k',ARGV[1]+1,1))";
-    let commands =
-        Vec::from_iter((0..20_000).map(|index| format!("EVAL {script} 1 k {}", index * 2)));
-    let reply =
-        run_transaction(&mut client, &Vec::from_iter(commands.iter().map(String::as_str))).await;
+    assert_eq!(client.call(&repeat_operands("RPUSH k", "a", 0..200_000)).await, ":200000");
+    // The estimate misses the work of a trim, and these would take minutes.
+    let commands = ["COPY k {k}copy REPLACE", "LTRIM {k}copy 1 0"].repeat(100_000);
+    let reply = run_transaction(&mut client, &[&["INCR {k}count"], &commands[..]].concat()).await;
     assert!(reply.starts_with("-ERR the transaction processes too much"), "{reply:.80}");
+    assert_eq!(client.call("EXISTS {k}count").await, ":0");
+}
+
+#[tokio::test(start_paused = true)]
+async fn short_scripts_of_one_transaction_share_the_cpu_time_limit() {
+    for (last_offset, script_count) in [(100_000_000, 10_000), (130_000_000, 20_000)] {
+        let node = start_single_node(ServerConfig::default()).await;
+        let mut client = node.connect();
+        assert_eq!(client.call(&format!("SETBIT k {last_offset} 1")).await, ":0");
+        // Each script copies the string.
+        let script =
+            "redis.call('SETBIT','k',ARGV[1],1)return(redis.call('SETBIT','k',ARGV[1]+1,1))";
+        let commands = Vec::from_iter(
+            (0..script_count).map(|index| format!("EVAL {script} 1 k {}", index * 2)),
+        );
+        let commands = Vec::from_iter(commands.iter().map(String::as_str));
+        let reply = run_transaction(&mut client, &commands).await;
+        assert!(reply.starts_with("-ERR the transaction processes too much"), "{reply:.80}");
+    }
 }
