@@ -1,9 +1,9 @@
-# The Lua heaps of many threads take a node beyond `memory_limit`
+# The Lua heaps of many threads took a node beyond `memory_limit`
 
 - ID: 0.3/values-9
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: the expected failure `test_known_bug_lua_heaps_of_all_threads_are_bounded` in `tests/known_bugs/test_memory.py`
+- Test: `test_lua_heaps_of_all_threads_are_bounded` in `tests/known_bugs/test_memory.py`
 
 ## Symptom
 
@@ -11,8 +11,12 @@ Eight clients ran scripts within their limits on lists of 13 MB. A node with eig
 
 ## Cause
 
-Each thread's Lua heap and buffers are outside the memory budget.
+Each thread's Lua heap and buffers were outside the memory budget.
 
 ## Fix
 
-Not tried.
+Beyond its first MiB, a script reserves its heap and buffers from a total of the size of `client_buffer_limit`. One script at a time may exceed that total, so a script that runs alone is never refused. Any other gets `OOM`, which no request record keeps.
+
+## Cost
+
+On a small node, large scripts that run at the same time must be repeated.

@@ -40,8 +40,7 @@ def run_clients(count: int, run_client: Callable[[int], object]) -> None:
         list(executor.map(run_client, range(count)))
 
 
-@pytest.mark.known_bug("0.3/values-9")
-def test_known_bug_lua_heaps_of_all_threads_are_bounded(
+def test_lua_heaps_of_all_threads_are_bounded(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     deployment.create_cluster(1, 16, memory_limit="256MiB", threads=16)

@@ -53,7 +53,7 @@ pub enum WriteError {
     TooManyLargeValues,
     #[error("the client buffers have no room for the reply")]
     ClientBuffersFull,
-    #[error("cannot map the memory of the script interpreter; the script did not run")]
+    #[error("the node has no memory for this script now; the request was not applied")]
     NoInterpreterMemory,
     /// The request exceeds a fixed limit, so a repeat fails too unless the stored rows have changed.
     #[error("{0}")]

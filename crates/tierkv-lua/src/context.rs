@@ -13,6 +13,7 @@ use mlua_sys as ffi;
 use crate::budget::{BYTES_PER_STEP, Budget, MAX_STEP_COUNT};
 use crate::heap::{Heap, MAX_HEAP_BYTES, RESIDENT_BYTES};
 use crate::interpreter::Call;
+use crate::memory_limit::MemoryReservation;
 use crate::replies::MAX_REPLY_DEPTH;
 use crate::state::Lua;
 
@@ -38,6 +39,16 @@ pub(crate) enum Abort {
     Reply,
     #[error("ERR a command of the script was refused, so the script changed nothing")]
     Host,
+    #[error("OOM other scripts use the memory that this one needs, so it changed nothing")]
+    SharedMemory,
+}
+
+/// A buffer outside the heap.
+#[derive(Clone, Copy)]
+pub(crate) enum BufferKind {
+    Text,
+    Arguments,
+    Reply,
 }
 
 /// Lua states hold its address, so it must not move.
@@ -45,6 +56,10 @@ pub(crate) struct Context {
     pub heap: Heap,
     /// The running call, if there is one.
     pub call: Cell<*mut Call<'static>>,
+    /// The reservation of that call.
+    pub reservation: Cell<*mut MemoryReservation<'static>>,
+    /// The greatest length of each of that call's buffers, by [`BufferKind`].
+    buffer_lengths: [Cell<usize>; 3],
     /// Each new state has these threads at the same addresses, so they are valid for every image.
     main_thread: Cell<*mut ffi::lua_State>,
     guard_thread: Cell<*mut ffi::lua_State>,
@@ -61,6 +76,8 @@ impl Context {
         Self {
             heap,
             call: Cell::default(),
+            reservation: Cell::default(),
+            buffer_lengths: Default::default(),
             main_thread: Cell::default(),
             guard_thread: Cell::default(),
             is_guarded: Cell::default(),
@@ -125,6 +142,7 @@ impl Context {
         for flag in [&self.is_guarded, &self.is_collecting_garbage, &self.has_large_block] {
             flag.set(false);
         }
+        self.buffer_lengths.iter().for_each(|length| length.set(0));
         self.heap.free_all_blocks();
         if status == 0 { Ok(()) } else { Err(self.abort.take().unwrap_or(Abort::Memory)) }
     }
@@ -147,6 +165,12 @@ impl Context {
         self.abort.set(Some(abort));
         // SAFETY: the guard is in its protected call, whose argument serves as the error value.
         unsafe { ffi::lua_error(self.guard_thread.get()) }
+    }
+
+    /// Makes the next check of the budget count `length` bytes of a buffer as used memory.
+    #[inline]
+    pub fn record_buffer_length(&self, kind: BufferKind, length: usize) {
+        self.buffer_lengths[kind as usize].update(|max_length| max_length.max(length));
     }
 
     #[inline]
@@ -172,8 +196,18 @@ impl Context {
         let budget = unsafe { &mut *self.budget.get() };
         budget.add_steps(self.unchecked_step_count.take() as u64);
         budget.add_cpu_time();
-        if budget.is_exhausted() && self.is_guarded.get() {
+        if !self.is_guarded.get() {
+            return;
+        } else if budget.is_exhausted() {
             self.abort_script(Abort::Steps);
+        }
+        // New memory is charged as steps, so it grows little between two checks.
+        let buffer_bytes: usize = self.buffer_lengths.iter().map(Cell::get).sum();
+        // SAFETY: `run_script` sets the pointer for as long as Lua code can run, and does not use its target.
+        if let Some(reservation) = unsafe { self.reservation.get().as_mut() }
+            && !reservation.try_grow(self.heap.get_used_bytes() + buffer_bytes)
+        {
+            self.abort_script(Abort::SharedMemory);
         }
     }
 }

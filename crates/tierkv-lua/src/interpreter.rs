@@ -16,7 +16,7 @@ use crate::libraries::{JsonSettings, open_libraries};
 use crate::replies::write_result;
 use crate::shebang::parse_shebang;
 use crate::state::{GLOBALS_INDEX, Lua, Value, export_function};
-use crate::{Host, Outcome};
+use crate::{Host, MemoryReservation, Outcome};
 
 /// Bounds the texts and images that one thread keeps, beside the latest.
 const MAX_IMAGE_CACHE_BYTES: usize = 4 << 20;
@@ -87,6 +87,7 @@ impl Interpreter {
         script: ScriptCall<'_>,
         host: &mut dyn Host,
         budget: &mut Budget,
+        mut reservation: MemoryReservation<'_>,
         writer: &mut ReplyWriter<'_>,
     ) -> Result<Outcome, String> {
         let (code, declares_writes) = parse_shebang(script.text)?;
@@ -103,7 +104,8 @@ impl Interpreter {
             random_state: None,
             json_settings: JsonSettings::default(),
         };
-        let mut outcome = Outcome::Failed;
+        let (start, mut outcome) = (writer.get_length(), Outcome::Failed);
+        self.context.reservation.set((&raw mut reservation).cast());
         self.context.call.set((&raw mut call).cast());
         let result = self.context.run_guarded(Some(&image), budget, &mut |lua| {
             set_global_array(lua, b"KEYS", script.keys);
@@ -118,6 +120,7 @@ impl Interpreter {
             }
         });
         self.context.call.set(ptr::null_mut());
+        self.context.reservation.set(ptr::null_mut());
         let Buffers { text, arguments, reply } = &mut self.buffers;
         text.clear();
         if text.capacity() + arguments.get_size_bytes() + reply.capacity()
@@ -125,7 +128,15 @@ impl Interpreter {
         {
             self.buffers = Buffers::default();
         }
-        result.map(|()| outcome).map_err(|abort| abort.to_string())
+        match result {
+            Ok(()) => Ok(outcome),
+            Err(abort @ Abort::SharedMemory) => {
+                writer.truncate(start);
+                writer.write_error(abort);
+                Ok(Outcome::NoMemory)
+            }
+            Err(abort) => Err(abort.to_string()),
+        }
     }
 }
 
@@ -159,13 +170,14 @@ pub fn run_script(
     script: ScriptCall<'_>,
     host: &mut dyn Host,
     budget: &mut Budget,
+    reservation: MemoryReservation<'_>,
     writer: &mut ReplyWriter<'_>,
 ) -> Outcome {
     let start = writer.get_length();
-    let mut failure = Outcome::NotStarted;
+    let mut failure = Outcome::NoMemory;
     let result = use_interpreter(|interpreter| {
         failure = Outcome::Failed;
-        interpreter.run_script(script, host, budget, writer)
+        interpreter.run_script(script, host, budget, reservation, writer)
     });
     result.unwrap_or_else(|error| {
         writer.truncate(start);

@@ -9,6 +9,7 @@ mod context;
 mod heap;
 mod interpreter;
 mod libraries;
+mod memory_limit;
 mod replies;
 mod shebang;
 mod state;
@@ -18,6 +19,7 @@ use tierkv_commands::{Arguments, Command, ReplyWriter};
 
 pub use self::budget::{Budget, CpuClock, MAX_STEP_COUNT};
 pub use self::interpreter::{check_script, run_script};
+pub use self::memory_limit::{MemoryReservation, SharedMemory};
 
 /// The SHA-1 of a script's text, in lowercase hexadecimal.
 pub type ScriptDigest = [u8; 40];
@@ -75,6 +77,6 @@ pub enum Outcome {
     ReturnedString,
     /// The reply is an error, and the caller must undo the script's commands.
     Failed,
-    /// The reply is `OOM`, because the thread has no interpreter. A later call may succeed.
-    NotStarted,
+    /// Like [`Self::Failed`] with the reply `OOM`, because the node lacks memory. A later call may succeed.
+    NoMemory,
 }

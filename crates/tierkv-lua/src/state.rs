@@ -15,7 +15,7 @@ use std::ptr;
 use mlua_sys as ffi;
 
 use crate::budget::BYTES_PER_STEP;
-use crate::context::{Abort, Context};
+use crate::context::{Abort, BufferKind, Context};
 use crate::heap::MAX_HEAP_BYTES;
 use crate::interpreter::Call;
 
@@ -228,11 +228,19 @@ impl<'a> Lua<'a> {
     /// Appends to the call's buffer. Nested functions use it as a stack.
     #[inline]
     pub fn append_bytes(self, bytes: &[u8]) {
-        self.charge_steps(1 + bytes.len() / BYTES_PER_STEP);
-        if self.get_buffer_length() + bytes.len() > MAX_BUFFER_BYTES {
+        self.charge_appended_bytes(bytes.len());
+        self.get_call().buffers.text.extend_from_slice(bytes);
+    }
+
+    /// Call it before `byte_count` bytes are appended to the call's buffer.
+    #[inline]
+    pub fn charge_appended_bytes(self, byte_count: usize) {
+        let length = self.get_buffer_length().saturating_add(byte_count);
+        if length > MAX_BUFFER_BYTES {
             self.context.abort_script(Abort::Memory);
         }
-        self.get_call().buffers.text.extend_from_slice(bytes);
+        self.context.record_buffer_length(BufferKind::Text, length);
+        self.charge_steps(1 + byte_count / BYTES_PER_STEP);
     }
 
     #[inline]

@@ -4,7 +4,7 @@ use tierkv_commands::{
     Arguments, Command, CommandKind, MemoryKeyspace, OwnedArguments, Protocol, ReplyWriter,
     ScriptCall, execute, resolve_command,
 };
-use tierkv_lua::{Budget, Host, MAX_STEP_COUNT, Outcome, run_script};
+use tierkv_lua::{Budget, Host, MAX_STEP_COUNT, Outcome, SharedMemory, run_script};
 
 const STEP_ERROR: &str = "-ERR the script exceeded its limit of 20000000 steps";
 const MEMORY_ERROR: &str = "-ERR the script exceeded its limit of 67108864 bytes";
@@ -36,7 +36,8 @@ fn run_with_budget(text: &str, budget: &mut Budget) -> (Outcome, String) {
     let (arguments, mut reply) = (OwnedArguments::from_iter(["EVAL", text, "0"]), Vec::new());
     let call = ScriptCall::new(resolve_command(arguments.view()).unwrap(), arguments.view());
     let mut writer = ReplyWriter::new(&mut reply, Protocol::Resp2).with_max_reply_bytes(1 << 20);
-    let outcome = run_script(call, &mut MemoryHost(MemoryKeyspace::new(0)), budget, &mut writer);
+    let (mut host, memory) = (MemoryHost(MemoryKeyspace::new(0)), SharedMemory::default());
+    let outcome = run_script(call, &mut host, budget, memory.create_reservation(0), &mut writer);
     (outcome, String::from_utf8_lossy(&reply).trim_end().into())
 }
 

@@ -99,9 +99,10 @@ impl Server {
             cluster.get_client_support().allow_flush();
         }
         let audit_log = config.audit_file.take().map(|file| AuditLog::new(file, &engine));
+        let client_memory = MemoryPool::new(config.client_buffer_bytes);
         let server = Arc::new(Self {
             env,
-            scripts: Scripts::new(engine.clone(), audit_log.clone()),
+            scripts: Scripts::new(engine.clone(), audit_log.clone(), client_memory.clone()),
             audit_log,
             key_hasher: engine.get_cluster_record().get_hasher(),
             guess_limiter: Mutex::new(GuessLimiter::new(engine.get_cluster_record().get_hasher())),
@@ -112,7 +113,7 @@ impl Server {
             engine,
             cluster,
             start_time: Instant::now(),
-            client_memory: MemoryPool::new(config.client_buffer_bytes),
+            client_memory,
             load_queue: Default::default(),
             load_limit: Arc::default(),
             draining: CancellationToken::new(),

@@ -8,7 +8,7 @@ use tierkv_commands::{
 };
 use tierkv_differential::{Reply, list_script_requests};
 use tierkv_fuzz::write_seeds;
-use tierkv_lua::{Budget, Host, MAX_STEP_COUNT, Outcome, run_script};
+use tierkv_lua::{Budget, Host, MAX_STEP_COUNT, Outcome, SharedMemory, run_script};
 
 const SEPARATOR: u8 = 0xfe;
 const STEP_COUNT: u64 = 200_000;
@@ -53,6 +53,7 @@ fn check_script(input: &[u8]) {
         ScriptCall::new(command, arguments.view()),
         &mut MemoryHost(MemoryKeyspace::new(1_800_000_000_000)),
         &mut budget,
+        SharedMemory::default().create_reservation(0),
         &mut ReplyWriter::for_stored_form(&mut stored_reply),
     );
     assert!(outcome != Outcome::Failed || stored_reply.starts_with(b"-"));

@@ -10,7 +10,7 @@ use tierkv_commands::{
 use super::set_functions;
 use crate::budget::BYTES_PER_STEP;
 use crate::compute_digest;
-use crate::context::Abort;
+use crate::context::{Abort, BufferKind};
 use crate::replies::push_reply;
 use crate::state::{Lua, MAX_BUFFER_BYTES, Value, export_function};
 
@@ -96,6 +96,7 @@ fn collect_arguments(lua: Lua<'_>, buffer: &mut ArgumentBuffer) -> Result<(), &'
             _ => return Err("ERR Command arguments must be strings or integers"),
         }
     }
+    lua.context.record_buffer_length(BufferKind::Arguments, byte_count);
     lua.charge_steps(argument_count as usize * ARGUMENT_STEP_COUNT + byte_count / BYTES_PER_STEP);
     Ok(())
 }
@@ -123,6 +124,7 @@ fn run_command(lua: Lua<'_>) -> bool {
     let Some(work_bytes) = call.host.run_command(command, arguments, &mut writer) else {
         lua.context.abort_script(Abort::Host)
     };
+    lua.context.record_buffer_length(BufferKind::Reply, reply.len());
     lua.charge_steps(COMMAND_STEP_COUNT + (work_bytes as usize + reply.len()) / BYTES_PER_STEP);
     push_reply(lua, &mut &reply[..]);
     reply[0] != b'-'

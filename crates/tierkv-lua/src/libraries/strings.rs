@@ -7,8 +7,7 @@ use mlua_sys::lua_upvalueindex;
 use super::matcher::Matcher;
 use super::{push_standard_library, remove_fields, set_functions};
 use crate::budget::BYTES_PER_STEP;
-use crate::context::Abort;
-use crate::state::{Lua, MAX_BUFFER_BYTES, Value, export_function};
+use crate::state::{Lua, Value, export_function};
 
 const SPECIAL_BYTES: &[u8] = b"^$*+?.([%-";
 
@@ -170,10 +169,7 @@ fn append_template(lua: Lua<'_>, matcher: &Matcher<'_>, mut template: &[u8]) {
 fn repeat_string(lua: Lua<'_>) -> c_int {
     let (text, start) = (lua.check_string(1), lua.get_buffer_length());
     let length = text.len().saturating_mul(lua.check_integer(2).max(0) as usize);
-    if length > MAX_BUFFER_BYTES - start {
-        lua.context.abort_script(Abort::Memory);
-    }
-    lua.charge_steps(length / BYTES_PER_STEP);
+    lua.charge_appended_bytes(length);
     lua.append_bytes(&text[..text.len().min(length)]);
     let buffer = &mut lua.get_call().buffers.text;
     while let missing_length @ 1.. = start + length - buffer.len() {

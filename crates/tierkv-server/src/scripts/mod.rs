@@ -14,8 +14,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tierkv_engine::Engine;
 use tierkv_format::SLOT_COUNT;
-use tierkv_lua::{ScriptDigest, compute_digest};
-use tierkv_runtime::TaskClass;
+use tierkv_lua::{MemoryReservation, ScriptDigest, SharedMemory, compute_digest};
+use tierkv_runtime::{MemoryPool, TaskClass};
 use tierkv_store::StoreError;
 
 use self::bucket::ScriptBucket;
@@ -41,6 +41,9 @@ pub(crate) struct Scripts {
     pub engine: Arc<Engine>,
     pub audit_log: Option<Arc<AuditLog>>,
     bucket: ScriptBucket,
+    memory: SharedMemory,
+    /// Running scripts may use as much again as its limit.
+    client_memory: MemoryPool,
     cache: Mutex<ScriptCache>,
     fetch_locks: [tokio::sync::Mutex<Option<FailedFetch>>; FETCH_LOCK_COUNT],
     fetch_sequence: AtomicU64,
@@ -50,17 +53,27 @@ pub(crate) struct Scripts {
 }
 
 impl Scripts {
-    pub fn new(engine: Arc<Engine>, audit_log: Option<Arc<AuditLog>>) -> Arc<Self> {
+    pub fn new(
+        engine: Arc<Engine>,
+        audit_log: Option<Arc<AuditLog>>,
+        client_memory: MemoryPool,
+    ) -> Arc<Self> {
         Arc::new(Self {
             bucket: ScriptBucket::new(engine.get_store().clone()),
             engine,
             audit_log,
+            memory: SharedMemory::default(),
+            client_memory,
             cache: Mutex::default(),
             fetch_locks: Default::default(),
             fetch_sequence: AtomicU64::default(),
             poll_start: Once::new(),
             last_times_us: (0..=SLOT_COUNT).map(|_| AtomicU64::default()).collect(),
         })
+    }
+
+    pub fn create_reservation(&self) -> MemoryReservation<'_> {
+        self.memory.create_reservation(self.client_memory.get_limit_bytes())
     }
 
     /// Returns the result of `TIME` in a script. It differs on each call in `slot`, because scripts use

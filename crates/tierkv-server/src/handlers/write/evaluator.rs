@@ -271,7 +271,7 @@ impl Evaluator {
                 let content = match outcome {
                     Some(Outcome::ReturnedNumbers) => ReplyContent::Storable,
                     Some(Outcome::ReturnedString) => ReplyContent::MayHoldData,
-                    Some(Outcome::Failed | Outcome::NotStarted) => ReplyContent::ScriptFailure,
+                    Some(Outcome::Failed | Outcome::NoMemory) => ReplyContent::ScriptFailure,
                     None if !step.command.is_reply_storable(step.arguments.view())
                         && writer.has_bulk_since(start) =>
                     {

@@ -114,7 +114,7 @@ impl<'a> ScriptRunner<'a> {
         if outcome == Outcome::Failed && !is_bug_planted("failed_script_keeps_writes") {
             record_probe("server.script_rolled_back");
             keyspace.transaction.roll_back(savepoint);
-        } else if outcome == Outcome::NotStarted {
+        } else if outcome == Outcome::NoMemory {
             keyspace.transaction.refuse_request(WriteError::NoInterpreterMemory);
         }
         outcome
@@ -141,7 +141,8 @@ impl<'a> ScriptRunner<'a> {
             declared_keys: command.get_keys(arguments).take(MAX_COMPARED_KEY_COUNT).collect(),
             has_undeclared_key: &mut self.has_undeclared_key,
         };
-        let outcome = run_script(call, &mut host, &mut self.budget, writer);
+        let reservation = self.scripts.create_reservation();
+        let outcome = run_script(call, &mut host, &mut self.budget, reservation, writer);
         if outcome != Outcome::Failed && !host.erased_keys.is_empty() {
             let create_event = || caller.create_audit_event("del", Vec::new());
             self.erasure.get_or_insert_with(create_event).key_digests.extend(host.erased_keys);
