@@ -1,12 +1,9 @@
 """A scan of a bounded collection must end."""
 
-import pytest
-
 from deployment import Deployment, check_promise
 
 
-@pytest.mark.known_bug("0.3/limits-check-6")
-def test_known_bug_zscan_ends_although_its_set_is_replaced(
+def test_zscan_ends_although_its_set_is_replaced(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     connection = deployment.create_cluster()

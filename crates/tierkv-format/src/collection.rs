@@ -234,20 +234,18 @@ impl<'a> CollectionView<'a> {
     ///
     /// A cursor is a member hash, so a member that exists during a whole iteration is returned
     /// whatever else changes. A small collection is always a single page. The hashes of a sorted set
-    /// depend on its seed, so the iteration starts again if the cursor has the tag of another seed.
+    /// depend on its seed, so a cursor with the tag of another seed gets all members as the last page.
     pub fn scan(&self, cursor: u64, count: usize) -> Result<(Vec<Entry<'a>>, u64), FormatError> {
-        if self.get_member_count() <= layout::MAX_UNINDEXED_COUNT {
-            return Ok((self.iter().collect::<Result<_, _>>()?, 0));
-        }
         let is_indexed = self.layout.has_member_index();
         // A page covers all hashes that differ only in the bits of the tag. The tag is never 0.
         let tag_mask = if is_indexed { CURSOR_TAG_MASK } else { 0 };
         let tag = u64::from(self.layout.seed) % CURSOR_TAG_MASK + 1;
-        let first_hash = match is_indexed {
-            true if cursor & tag_mask == tag => (cursor | tag_mask).saturating_add(1),
-            true => 0,
-            false => cursor,
-        };
+        let has_other_seed = is_indexed && cursor > 0 && cursor & tag_mask != tag;
+        if has_other_seed || self.get_member_count() <= layout::MAX_UNINDEXED_COUNT {
+            return Ok((self.iter().collect::<Result<_, _>>()?, 0));
+        }
+        let first_hash =
+            if is_indexed && cursor > 0 { (cursor | tag_mask).saturating_add(1) } else { cursor };
         let entries = match is_indexed {
             true => Either::Left(self.iter_member_index(first_hash)?),
             false => Either::Right(self.get_members().iter_from_key(cursor)?),

@@ -307,7 +307,7 @@ fn scan_returns_every_member_if_the_seed_changes() {
         (page, cursor) = views[usize::from(page_index >= 5)].scan(cursor, 100).unwrap();
         members.extend(page.iter().map(|entry| entry.bytes));
         if cursor == 0 {
-            assert!(page_index > 5);
+            assert_eq!(page_index, 5);
             break;
         }
     }
