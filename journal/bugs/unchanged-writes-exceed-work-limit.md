@@ -1,9 +1,9 @@
-# A transaction or script that succeeded is refused when it is repeated
+# A transaction or script that succeeded was refused when it was repeated
 
 - ID: 0.3/outside-5
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: the expected failure `test_known_bug_transaction_that_succeeded_can_be_repeated` in `tests/known_bugs/test_work_limits.py`
+- Test: `writes_that_change_nothing_are_not_charged_their_row` in `crates/tierkv-server/tests/server/transaction_work.rs`
 
 ## Symptom
 
@@ -11,8 +11,12 @@
 
 ## Cause
 
-Each write is charged its whole row, and only a write that patches the row resets that charge.
+Each write was charged its whole row, and only a write that patched the row reset that charge.
 
 ## Fix
 
-Not tried. Split the batch.
+A write is charged its row only if it has written a whole value, or searches it. The limits on CPU time bound any other work.
+
+## Cost
+
+None.

@@ -34,8 +34,7 @@ def test_known_bug_script_can_sum_forty_undeclared_keys(
     check_promise(reply == len(keys), f"the reply is: {reply}")
 
 
-@pytest.mark.known_bug("0.3/outside-5")
-def test_known_bug_transaction_that_succeeded_can_be_repeated(
+def test_transaction_that_succeeded_can_be_repeated(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     connection = deployment.create_cluster(write_timeout="30s")

@@ -61,7 +61,7 @@ fn render_script(
             writer.write_error(REPLY_TOO_LARGE);
         } else if command.kind == CommandKind::Read {
             let row_bytes = records.iter().flatten().map(|row| row.view().get_value_length()).sum();
-            let work_bytes = estimate_work_bytes(command, arguments, row_bytes);
+            let work_bytes = estimate_work_bytes(command, arguments, row_bytes, false);
             if !work.add_work(work_bytes) {
                 writer.truncate(start);
                 return writer.write_error(format_args!("ERR {TOO_MUCH_WORK}"));

@@ -39,10 +39,12 @@ impl TransactionWork {
 }
 
 /// Returns the work of `command` on a row of `row_bytes`, as a number of copied bytes.
+/// `has_copied_row` says that it has written a whole value.
 pub(super) fn estimate_work_bytes(
     command: &Command,
     arguments: Arguments<'_>,
     row_bytes: usize,
+    has_copied_row: bool,
 ) -> u64 {
     use CommandId::*;
     let factor = match command.id {
@@ -68,10 +70,10 @@ pub(super) fn estimate_work_bytes(
             let work_bytes = choice_count.saturating_mul(RANDOM_CHOICE_WORK_BYTES);
             return if is_refused { 0 } else { work_bytes.min(MAX_WORK_BYTES) };
         }
-        PfAdd => COMBINATION_FACTOR,
+        PfAdd if has_copied_row => COMBINATION_FACTOR,
         // The others take time in proportion to their arguments, their reply or the members that they remove.
         _ if command.is_for_collections() => 0,
-        _ => command.is_write().into(),
+        _ => has_copied_row.into(),
     };
     factor * row_bytes as u64
 }

@@ -97,3 +97,27 @@ async fn short_scripts_of_one_transaction_share_the_cpu_time_limit() {
         assert!(reply.starts_with("-ERR the transaction processes too much"), "{reply:.80}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn writes_that_change_nothing_are_not_charged_their_row() {
+    let node = start_single_node(ServerConfig::default()).await;
+    let mut client = node.connect();
+    let hash_write = format!("HSET hash large {}", "v".repeat(8 << 20));
+    let sketch_write = repeat_operands("PFADD sketch", "#", 0..20_000);
+    client.run_pipeline(&["SETBIT bits 64000000 1", &hash_write, &sketch_write]).await;
+    for (command, count) in [
+        ("SETBIT bits 64000000 1", 1000),
+        ("HSETNX hash large v", 1000),
+        ("HDEL hash absent", 1000),
+        ("PFADD sketch 1", 12_000),
+    ] {
+        let reply = run_transaction(&mut client, &vec![command; count]).await;
+        assert!(reply.starts_with("*[:"), "{command}: {reply:.80}");
+        let script = format!("for\t_=1,{count}\tdo\tredis.call(ARGV[1],KEYS[1],unpack(ARGV,2))end");
+        let [name, key, operands] = command.splitn(3, ' ').collect::<Vec<_>>()[..] else {
+            panic!()
+        };
+        let call = format!("EVAL {script} 1 {key} {name} {operands}");
+        assert_eq!(client.call(&call).await, "$null", "{command}");
+    }
+}

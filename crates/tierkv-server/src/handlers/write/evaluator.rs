@@ -25,7 +25,7 @@ use crate::handlers::client::run_stateless_command;
 use crate::handlers::erasure::{run_erase, run_unblock};
 use crate::handlers::import::run_import;
 use crate::handlers::read::get_max_reply_bytes;
-use crate::handlers::transaction_work::{TOO_MUCH_WORK, TransactionWork, estimate_work_bytes};
+use crate::handlers::transaction_work::{TOO_MUCH_WORK, TransactionWork};
 use crate::scripts::Scripts;
 use crate::security::{AuditEvent, AuditLog, OK_OUTCOME, PendingEvent};
 
@@ -281,11 +281,7 @@ impl Evaluator {
                 };
                 parts.push((start, content));
             }
-            let work_bytes = estimate_work_bytes(
-                step.command,
-                step.arguments.view(),
-                std::mem::take(&mut keyspace.max_row_bytes),
-            );
+            let work_bytes = keyspace.take_work_bytes(step.command, step.arguments.view());
             if !work.add_work(work_bytes) {
                 keyspace.transaction.refuse_request(WriteError::TooLarge(TOO_MUCH_WORK));
             }

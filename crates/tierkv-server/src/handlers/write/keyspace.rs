@@ -11,6 +11,8 @@ use tierkv_format::record::RecordPatch;
 use tierkv_format::restore_entry::RestoreEntry;
 use tierkv_format::{Expiry, Feature, Key, KeyHasher, OwnedKey, Record, RecordKind};
 
+use crate::handlers::transaction_work::estimate_work_bytes;
+
 pub(crate) struct TransactionKeyspace<'a, 't> {
     pub transaction: &'a mut Transaction<'t>,
     pub hasher: KeyHasher,
@@ -20,7 +22,9 @@ pub(crate) struct TransactionKeyspace<'a, 't> {
     pub(super) script_key: Option<OwnedKey>,
     /// The length of the longest value that was read or written since this was last reset.
     /// A patched string or hash does not count, and the collections that are read add up.
-    pub(super) max_row_bytes: usize,
+    max_row_bytes: usize,
+    /// A whole value was written since then.
+    has_copied_row: bool,
     /// The last record that was read is a collection, which a command may search before it patches it.
     has_read_collection: bool,
 }
@@ -38,8 +42,16 @@ impl<'a, 't> TransactionKeyspace<'a, 't> {
             known_key,
             script_key: None,
             max_row_bytes: 0,
+            has_copied_row: false,
             has_read_collection: false,
         }
+    }
+
+    /// Returns the work of `command`, which has just run, as a number of copied bytes.
+    #[inline]
+    pub(super) fn take_work_bytes(&mut self, command: &Command, arguments: Arguments<'_>) -> u64 {
+        let row_bytes = std::mem::take(&mut self.max_row_bytes);
+        estimate_work_bytes(command, arguments, row_bytes, std::mem::take(&mut self.has_copied_row))
     }
 
     #[inline]
@@ -120,12 +132,13 @@ impl Keyspace for TransactionKeyspace<'_, '_> {
     }
 
     fn put(&mut self, key: &[u8], kind: RecordKind, expiry: Expiry, value: &[u8]) {
-        self.max_row_bytes = self.max_row_bytes.max(value.len());
+        (self.max_row_bytes, self.has_copied_row) = (self.max_row_bytes.max(value.len()), true);
         self.record_key_expiry(key, expiry.key_ms);
         self.transaction.put(self.hash_key(key), kind, expiry, value);
     }
 
     fn put_paged(&mut self, key: &[u8], expiry: Expiry, value: Arc<PagedValue>) {
+        self.has_copied_row = true;
         self.record_key_expiry(key, expiry.key_ms);
         self.transaction.put_paged(self.hash_key(key), expiry, value);
     }

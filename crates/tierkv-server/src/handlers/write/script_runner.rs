@@ -10,7 +10,6 @@ use super::evaluator::{Step, run_data_command};
 use super::keyspace::TransactionKeyspace;
 use super::script_caller::ScriptCaller;
 use crate::handlers::client::{run_stateless_command, write_time};
-use crate::handlers::transaction_work::estimate_work_bytes;
 use crate::scripts::Scripts;
 use crate::security::{AuditEvent, Denial, KeyDigest, KeyRights, list_erased_keys};
 
@@ -233,9 +232,8 @@ impl Host for ScriptHost<'_, '_, '_> {
             let keys = list_erased_keys(command, arguments, &self.scripts.engine);
             self.erased_keys.extend(keys.map(|key| log.compute_digest(key)));
         }
-        let row_bytes = std::mem::take(&mut keyspace.max_row_bytes);
-        (!keyspace.transaction.is_refused())
-            .then(|| estimate_work_bytes(command, arguments, row_bytes))
+        let work_bytes = keyspace.take_work_bytes(command, arguments);
+        (!keyspace.transaction.is_refused()).then_some(work_bytes)
     }
 
     fn create_seed(&mut self) -> u64 {
