@@ -28,7 +28,7 @@ In a release build, an empty loop ends after 70 ms, and a backtracking pattern a
 
 ## Undeclared keys and rollback
 
-Suspending a script during a load would hold the write lock or keep a heap. Instead an unloaded key reads as absent, so that one run finds many, and the request runs again, as it does for erase blocks.
+Suspending a script during a load would hold the write lock or keep a heap. Instead such a key reads as its row in RAM or as absent, so that one run finds many, and the request runs again, as it does for erase blocks.
 A savepoint shares the records' buffers, and lets `MULTI` continue after a failed script.
 
 ## TIME

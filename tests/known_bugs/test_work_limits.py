@@ -1,15 +1,10 @@
 """The limits on scripts and transactions must refuse long work, and only that."""
 
-import pytest
-
 from connection import Command, ErrorReply, list_errors
 from deployment import Deployment, check_promise
 
-# Several times the limit of a script, because a debug build is slower.
 
-
-@pytest.mark.known_bug("0.3/values-6", "0.3/outside-4")
-def test_known_bug_script_can_use_one_random_undeclared_key(
+def test_script_can_use_one_random_undeclared_key(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     connection = deployment.create_cluster(write_timeout="30s")
@@ -20,8 +15,7 @@ def test_known_bug_script_can_use_one_random_undeclared_key(
     check_promise(set(replies) == {0}, f"the replies are {set(replies)}")
 
 
-@pytest.mark.known_bug("0.3/values-7")
-def test_known_bug_script_can_sum_forty_undeclared_keys(
+def test_script_can_sum_forty_undeclared_keys(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     connection = deployment.create_cluster()

@@ -42,6 +42,7 @@ pub use keyspace::{Keyspace, MemoryKeyspace};
 pub use lookup::{find_command, resolve_command};
 pub use number::parse_integer;
 pub use parser::{Frame, ProtocolError, RequestLimits, RequestParser};
+pub use random::run_with_seed;
 pub use reply::{MAX_REPLY_BYTES, Protocol, ReplyWriter, list_element_offsets};
 pub use request_skipper::RequestSkipper;
 pub use scan::{ScanOptions, write_scan_header};

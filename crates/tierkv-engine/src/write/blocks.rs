@@ -29,7 +29,7 @@ pub enum BlockPolicy {
 /// The block state of one transaction.
 pub(super) struct Blocks<'a> {
     ledger: &'a Ledger,
-    inputs: &'a InputReader,
+    pub inputs: &'a InputReader,
     policy: BlockPolicy,
     dropped_count: u32,
     has_refused_write: bool,

@@ -88,7 +88,7 @@ async fn undeclared_cold_rows_are_loaded_or_fail_the_script() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn undeclared_keys_are_limited_in_depth_and_number() {
+async fn undeclared_keys_are_limited_only_in_number() {
     let node = start_single_node(ServerConfig::default()).await;
     let follow_links = |count| {
         create_call(&format!(
@@ -98,13 +98,37 @@ async fn undeclared_keys_are_limited_in_depth_and_number() {
     };
     let error = "-ERR the script uses too many keys that it does not declare";
     let steps = [
-        (&*create_call("for i = 0, 99 do redis.call('set', '{k}' .. i, i + 1) end"), "$null"),
+        (&*create_call("for i = 0, 14999 do redis.call('set', '{k}' .. i, i + 1) end"), "$null"),
         (&follow_links(31), "$31"),
-        (&follow_links(32), error),
+        (&follow_links(32), "$32"),
+        (&follow_links(15_000), "$15000"),
         (&create_call("for i = 1, 1e5 do redis.call('incr', '{k}' .. i) end"), error),
-        ("MGET k {k}1", "*[$1 $2]"),
+        ("MGET k {k}1", "*[$3 $2]"),
     ];
     node.connect().check_steps(false, &steps).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_run_of_a_script_makes_the_same_choices() {
+    let node = start_single_node(ServerConfig::default()).await;
+    let mut client = node.connect();
+    client.call(&create_call("for i = 1, 20000 do redis.call('sadd', 'k', i) end")).await;
+    for choice in [
+        "redis.call('spop', 'k')",
+        "redis.call('srandmember', 'k')",
+        "math.random(1e9)",
+        "redis.call('time')[2]",
+    ] {
+        let script = format!("local c = {choice} return {{c, redis.call('incr', '{{k}}' .. c)}}");
+        let mut replies = std::collections::BTreeSet::new();
+        for _ in 0..10 {
+            tierkv_runtime::instrument::take_probe_counts();
+            replies.insert(client.call(&create_call(&script)).await);
+            let probe_counts = tierkv_runtime::instrument::take_probe_counts();
+            assert_eq!(probe_counts["server.script_reads_undeclared_key"], 1, "{choice}");
+        }
+        assert!(replies.len() > 5 && replies.iter().all(|reply| reply.starts_with("*[")));
+    }
 }
 
 #[tokio::test(start_paused = true)]

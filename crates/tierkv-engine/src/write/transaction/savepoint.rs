@@ -5,6 +5,7 @@ use tierkv_format::{Key, Record};
 use tierkv_runtime::instrument::is_bug_planted;
 
 use super::{Content, Difference, Transaction, Version};
+use crate::snapshot::get_live_record;
 
 /// The state to which [`Transaction::roll_back`] returns.
 pub struct Savepoint {
@@ -32,16 +33,21 @@ impl Version {
 }
 
 impl Transaction<'_> {
-    /// Makes `key` readable. Returns false if it is not an input: it then reads as absent, and the
-    /// transaction is discarded and runs again with the key's record.
+    /// Makes `key` readable. Returns false if it is not an input: the transaction is then discarded, and
+    /// runs again with the key's record. Until then the key reads as the record in RAM, or else as absent,
+    /// so that one run finds the keys that this one names.
     pub fn require_input(&mut self, key: Key<'_>) -> bool {
         if self.has_version(key) {
             return true;
         }
+        let mut record = None;
         if !is_bug_planted("undeclared_key_is_absent") {
             self.blocks.missing_keys.push(key.to_owned_key());
+            let input = self.blocks.inputs.find_input(key);
+            record =
+                input.and_then(|input| get_live_record(&input.record, self.get_time_ms()).ok()?.0);
         }
-        self.add_read(Record::new_tombstone(key), None);
+        self.add_read(record.unwrap_or_else(|| Record::new_tombstone(key)), None);
         false
     }
 

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tierkv_commands::{
     Arguments, Command, CommandId, CommandKind, Keyspace, OwnedArguments, Protocol, ReplyWriter,
-    execute,
+    execute, run_with_seed,
 };
 use tierkv_engine::{BlockPolicy, TimeBounds, Transaction, WriteError};
 use tierkv_format::{KeyHasher, RequestId};
@@ -239,11 +239,11 @@ impl Evaluator {
         writer: &mut ReplyWriter<'_>,
         parts: &mut ReplyParts,
     ) -> Option<AuditEvent> {
-        let start_run = |scripts| ScriptRunner::start_run(scripts, &self.earlier_runs);
+        let start_run = |scripts| ScriptRunner::start_run(scripts, &mut self.earlier_runs);
         let mut runner = match self.scripts.as_deref().map(start_run).transpose() {
             Ok(runner) => runner,
-            Err(reason) => {
-                transaction.refuse_request(WriteError::TooLarge(reason));
+            Err(error) => {
+                transaction.refuse_request(error);
                 return None;
             }
         };
@@ -264,6 +264,8 @@ impl Evaluator {
                 writer.write_error(REPLY_TOO_LARGE);
             } else if let Some(runner) = runner.as_mut().filter(|_| step.command.is_script()) {
                 outcome = Some(runner.run_on_keyspace(step, &mut keyspace, writer));
+            } else if let Some(runner) = &mut runner {
+                run_with_seed(runner.create_seed(), || step.run(&mut keyspace, writer));
             } else {
                 step.run(&mut keyspace, writer);
             }

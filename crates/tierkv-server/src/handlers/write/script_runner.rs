@@ -1,10 +1,13 @@
 //! Runs Lua scripts on a transaction, and decides which commands and keys they may use (U1, U2).
 
+use std::time::Duration;
+
 use smallvec::SmallVec;
-use tierkv_commands::{Arguments, Command, CommandId, CommandKind, ReplyWriter};
-use tierkv_engine::WriteError;
+use tierkv_commands::{Arguments, Command, CommandId, CommandKind, ReplyWriter, run_with_seed};
+use tierkv_engine::{TreeError, WriteError};
 use tierkv_lua::{Budget, Host, MAX_STEP_COUNT, Outcome, run_script};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
+use tokio::time::Instant;
 
 use super::evaluator::{Step, run_data_command};
 use super::keyspace::TransactionKeyspace;
@@ -13,8 +16,11 @@ use crate::handlers::client::{run_stateless_command, write_time};
 use crate::scripts::Scripts;
 use crate::security::{AuditEvent, Denial, KeyDigest, KeyRights, list_erased_keys};
 
-/// A request runs once more for each level of undeclared keys that name other undeclared keys.
-const MAX_RUN_COUNT: u32 = 32;
+/// A request runs once more for each undeclared key outside RAM on which further ones depend. The later
+/// requests of its slot wait meanwhile, so it is refused after both this many runs and [`MAX_RERUN_TIME`].
+const MIN_RUN_COUNT_LIMIT: u32 = 32;
+const MAX_RERUN_TIME: Duration = Duration::from_millis(1500);
+const SLOW_LOADS_ERROR: &str = "the keys that the script does not declare were not loaded in time";
 const MAX_TOTAL_STEP_COUNT: u64 = 2 * MAX_STEP_COUNT;
 /// The limit on the undeclared keys of one request, each of which also counts the memory of its load.
 const MAX_UNDECLARED_BYTES: usize = 8 << 20;
@@ -25,10 +31,45 @@ const MAX_COMPARED_KEY_COUNT: usize = 32;
 const UNDECLARED_KEYS_ERROR: &str =
     "the script uses too many keys that it does not declare; pass them in KEYS";
 
+/// The inputs of a request's scripts that would differ on each run. A script may derive a key from them,
+/// so each run gets those of the one before.
+#[derive(Clone, Default)]
+struct Choices {
+    /// Chosen at the first use.
+    seed: Option<u64>,
+    seed_count: u64,
+    /// The results of `TIME`, which are repeated only while the namespace's clock is `now_ms`.
+    times_us: SmallVec<[u64; 2]>,
+    time_count: usize,
+    now_ms: u64,
+}
+
+impl Choices {
+    fn create_seed(&mut self, scripts: &Scripts) -> u64 {
+        const INCREMENT: u64 = 0x9e37_79b9_7f4a_7c15;
+        self.seed_count += 1;
+        let seed = *self.seed.get_or_insert_with(|| scripts.engine.get_env().next_u64());
+        seed.wrapping_add(self.seed_count.wrapping_mul(INCREMENT))
+    }
+
+    fn create_time_us(&mut self, scripts: &Scripts, slot: Option<u16>, now_ms: u64) -> u64 {
+        if std::mem::replace(&mut self.now_ms, now_ms) != now_ms {
+            self.times_us.truncate(self.time_count);
+        }
+        if self.time_count == self.times_us.len() {
+            self.times_us.push(scripts.create_time_us(slot, now_ms));
+        }
+        self.time_count += 1;
+        self.times_us[self.time_count - 1]
+    }
+}
+
 /// What the discarded runs of one request have used.
 #[derive(Default)]
 pub(super) struct EarlierRuns {
     run_count: u32,
+    second_run_time: Option<Instant>,
+    choices: Option<Choices>,
     step_count: u64,
     undeclared_bytes: usize,
     has_logged_refusal: bool,
@@ -39,6 +80,7 @@ pub(super) struct EarlierRuns {
 pub(crate) struct ScriptRunner<'a> {
     scripts: &'a Scripts,
     budget: Budget,
+    choices: Choices,
     undeclared_bytes: usize,
     /// Only the first refusal of a request is logged.
     has_logged_refusal: bool,
@@ -51,6 +93,7 @@ impl<'a> ScriptRunner<'a> {
         Self {
             scripts,
             budget: Budget::default(),
+            choices: Choices::default(),
             undeclared_bytes: 0,
             has_logged_refusal: false,
             erasure: None,
@@ -61,22 +104,33 @@ impl<'a> ScriptRunner<'a> {
     /// An error is the reason why the request must not run again.
     pub(super) fn start_run(
         scripts: &'a Scripts,
-        earlier: &EarlierRuns,
-    ) -> Result<Self, &'static str> {
+        earlier: &mut EarlierRuns,
+    ) -> Result<Self, WriteError> {
         let EarlierRuns { run_count, step_count, undeclared_bytes, has_logged_refusal, .. } =
             *earlier;
-        if run_count >= MAX_RUN_COUNT
-            || step_count > MAX_TOTAL_STEP_COUNT
-            || undeclared_bytes > MAX_UNDECLARED_BYTES
+        if step_count > MAX_TOTAL_STEP_COUNT || undeclared_bytes > MAX_UNDECLARED_BYTES {
+            return Err(WriteError::TooLarge(UNDECLARED_KEYS_ERROR));
+        } else if run_count > 0
+            && earlier.second_run_time.get_or_insert_with(Instant::now).elapsed() > MAX_RERUN_TIME
+            && run_count >= MIN_RUN_COUNT_LIMIT
         {
-            return Err(UNDECLARED_KEYS_ERROR);
+            // A repeat finds the loaded keys in RAM.
+            return Err(WriteError::Read(TreeError::Unavailable(SLOW_LOADS_ERROR.into()).into()));
         }
-        Ok(Self { undeclared_bytes, has_logged_refusal, ..Self::new(scripts) })
+        let choices =
+            Choices { seed_count: 0, time_count: 0, ..earlier.choices.take().unwrap_or_default() };
+        Ok(Self { choices, undeclared_bytes, has_logged_refusal, ..Self::new(scripts) })
+    }
+
+    /// Returns the seed for the random choices of the request's next command.
+    pub(super) fn create_seed(&mut self) -> u64 {
+        self.choices.create_seed(self.scripts)
     }
 
     /// Returns the erasures of this run, if the node has an audit log.
     pub(super) fn finish_run(self, earlier: &mut EarlierRuns) -> Option<AuditEvent> {
         earlier.run_count += 1;
+        earlier.choices = Some(self.choices);
         earlier.step_count += self.budget.get_step_count();
         earlier.undeclared_bytes = self.undeclared_bytes;
         earlier.has_logged_refusal = self.has_logged_refusal;
@@ -134,6 +188,7 @@ impl<'a> ScriptRunner<'a> {
                 .filter(|_| !is_bug_planted("script_ignores_rights")),
             may_write: command.is_write(),
             keyspace,
+            choices: &mut self.choices,
             undeclared_bytes: &mut self.undeclared_bytes,
             has_logged_refusal: &mut self.has_logged_refusal,
             erased_keys: Vec::new(),
@@ -157,6 +212,7 @@ struct ScriptHost<'a, 'k, 't> {
     may_write: bool,
     /// Absent if the request has no key, and so no slot.
     keyspace: Option<&'a mut TransactionKeyspace<'k, 't>>,
+    choices: &'a mut Choices,
     undeclared_bytes: &'a mut usize,
     has_logged_refusal: &'a mut bool,
     /// Empty without an audit log.
@@ -227,7 +283,8 @@ impl Host for ScriptHost<'_, '_, '_> {
                 }
             }
         }
-        run_data_command(command, arguments, keyspace, writer);
+        let seed = self.choices.create_seed(self.scripts);
+        run_with_seed(seed, || run_data_command(command, arguments, keyspace, writer));
         if let Some(log) = &self.scripts.audit_log {
             let keys = list_erased_keys(command, arguments, &self.scripts.engine);
             self.erased_keys.extend(keys.map(|key| log.compute_digest(key)));
@@ -237,7 +294,7 @@ impl Host for ScriptHost<'_, '_, '_> {
     }
 
     fn create_seed(&mut self) -> u64 {
-        self.scripts.engine.get_env().next_u64()
+        self.choices.create_seed(self.scripts)
     }
 }
 
@@ -269,7 +326,7 @@ impl ScriptHost<'_, '_, '_> {
         };
         match id {
             CommandId::Time if !time.is_disputed() => {
-                write_time(self.scripts.create_time_us(slot, time.now_ms), writer)
+                write_time(self.choices.create_time_us(self.scripts, slot, time.now_ms), writer)
             }
             _ => run_stateless_command(id, arguments, time, writer)
                 .unwrap_or_else(|refusal| writer.write_error(refusal)),
