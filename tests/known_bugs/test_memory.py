@@ -40,9 +40,7 @@ def run_clients(count: int, run_client: Callable[[int], object]) -> None:
         list(executor.map(run_client, range(count)))
 
 
-def test_lua_heaps_of_all_threads_are_bounded(
-    deployment: Deployment, has_trigger: bool
-) -> None:
+def test_lua_heaps_of_all_threads_are_bounded(deployment: Deployment, has_trigger: bool) -> None:
     deployment.create_cluster(1, 16, memory_limit="256MiB", threads=16)
     script = """local t = {} for i = 1, 24 do t[i] = string.rep('x', 1e6 + i) end
         for i = 1, 1e7 do end"""

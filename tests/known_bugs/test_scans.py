@@ -3,9 +3,7 @@
 from deployment import Deployment, check_promise
 
 
-def test_zscan_ends_although_its_set_is_replaced(
-    deployment: Deployment, has_trigger: bool
-) -> None:
+def test_zscan_ends_although_its_set_is_replaced(deployment: Deployment, has_trigger: bool) -> None:
     connection = deployment.create_cluster()
     members = [argument for index in range(2000) for argument in (index, f"member-{index}")]
     deployment.retry_commands([("ZADD", key, *members) for key in ("{a}source", "{a}scanned")])

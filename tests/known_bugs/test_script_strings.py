@@ -37,9 +37,7 @@ def test_colliding_arguments_end_at_the_cpu_time_limit(
     assert "exceeded" in reply if has_trigger else reply == len(arguments)
 
 
-def test_script_counts_a_list_of_similar_strings(
-    deployment: Deployment, has_trigger: bool
-) -> None:
+def test_script_counts_a_list_of_similar_strings(deployment: Deployment, has_trigger: bool) -> None:
     connection = deployment.create_cluster()
     elements = [create_string(index, has_trigger) for index in range(50_000)]
     connection.run_checked(("RPUSH", "list", *elements))

@@ -15,9 +15,7 @@ def test_script_can_use_one_random_undeclared_key(
     check_promise(set(replies) == {0}, f"the replies are {set(replies)}")
 
 
-def test_script_can_sum_forty_undeclared_keys(
-    deployment: Deployment, has_trigger: bool
-) -> None:
+def test_script_can_sum_forty_undeclared_keys(deployment: Deployment, has_trigger: bool) -> None:
     connection = deployment.create_cluster()
     keys = [f"{{card}}amount:{index}" for index in range(40 if has_trigger else 20)]
     deployment.retry_commands([("SADD", "{card}index", *keys), *[("SET", key, 1) for key in keys]])
