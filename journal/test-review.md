@@ -158,3 +158,27 @@ None of them needed `HOLD_RETENTION`, which now has a unit test that fails witho
 An independent model tester found no existing test weakened up to `6686a61`.
 Another found the two tests that replace `rate_limit_of_the_floor_defers_ambiguous_rows_and_loses_none` **not as strict**. That no row applies during the rate limit is now [an expected failure](bugs/migration-floor-misses-later-deletes.md),
 only other tests cover an `HDEL` that is not written again, and the test of the prompt read would also pass on a slow machine.
+
+## Restorations after 0.3.0
+
+An independent model reviewer listed the fault tests that had been weakened up to 0.3.0. Each was run again with its earlier limits.
+
+| ID | Test | Result |
+|---|---|---|
+| N53 | No random seed had enough namespaces to delay a witness change | Added: `seeds_pass_with_many_namespaces_on_each_node`, which requires that delay. With the delay on every node, 331 cluster and simulation tests still passed and detected their planted bugs |
+| N54 | A pipeline of loads that take 600 ms | It still fails, and is [an expected failure](bugs/slow-loads-fail-long-pipeline.md). The case of 500 ms remains |
+| N56 | The slow-clock test of replicas, and its two planted bugs | Restored with its timing. A read's round now carries the clock too, which hides `mark_omits_clock` there, so a second scenario detects it on an owner without witnesses |
+| N57 | A link that heals after 1.9 s | Restored; it passes |
+| N57 | Client buffers of 1 MiB | Restored. Its 64 writers no longer fill them, so it also runs with 256 |
+| N58 | A rolling restart without any error, on the shard port | [An expected failure](bugs/entry-restart-fails-calls.md). The original test, on the direct port, had stayed |
+| N58 | The Python model ordered a `DEL` after the submits of all consumers | Not restored. It tested a shared client that no longer exists. A replay by another writer is a new, concurrent attempt, and `ERASE` blocks it |
+| N59 | With erase blocks, "already ran" counted as refused | Restored: the request must have applied, unless its key was blocked at that point of the history |
+| N59 | With erase blocks, no `CORRUPT` key was erased and read again | Restored |
+| N59 | The simulation never had the default settings | Added: `seeds_pass_with_every_feature_and_default_settings` |
+| N60 | A burst of 1,000 disk reads must not be submitted by the event loop | The test was wrong for [the present design](ssd-fetch-latency.md), in which the loop submits while the device completes reads: it passed 712 of them. The replacement sends the same burst to a device that hangs, and allows 32 |
+| N61 | Planted bugs that need other settings | Unchanged. Each scenario also runs with the defaults, in which a second rule hides the planted bug |
+| N62 | 200 hedged fetches instead of 300 | Restored, with the added writes |
+| N62 | A claim that loses to a swap in flight is repeated | Unchanged. The engine's harness has no ownership loop, which does the same in a node |
+| | `tierkv check` passed if no namespace ever had a replica | It requires one in its own clusters of three or more nodes |
+| | The scenario `upgrade` did not run in CI | It does, with this release as both binaries |
+| | The checker of collections accepted `APPLIED` beside an error on a first attempt | It accepts that only for a repeat |

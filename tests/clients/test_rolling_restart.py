@@ -7,6 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
+import pytest
+
 from cluster import CLUSTER_SIZE, Cluster, run_cluster
 from driver import LIBRARIES, ClientError, Driver, start_driver
 from load import HASH_TAGS, Step, run_load, select_key
@@ -16,6 +18,10 @@ KEY_COUNT = 4
 SERVER_ERROR = re.compile("MOVED|TRYAGAIN|UNAVAILABLE|INDETERMINATE|NOWATCH", re.IGNORECASE)
 
 Steps = dict[tuple[str, str], Step]
+
+
+class LostConnectionError(Exception):
+    """A library has failed a call, because the node had closed its idle connection."""
 
 
 def check_order(driver: Driver, mode: str, prefixes: list[str], count: int) -> None:
@@ -124,6 +130,20 @@ def test_a_restart_of_the_entry_node_fails_only_calls_that_did_not_run(tmp_path:
     steps = {key: repeat_after_lost_connection(step) for key, step in SHARD_STEPS.items()}
     with run_cluster(tmp_path) as cluster:
         check_restarts(cluster, range(CLUSTER_SIZE), steps)
+
+
+@pytest.mark.xfail(
+    reason="journal/bugs/entry-restart-fails-calls.md", raises=LostConnectionError, strict=True
+)
+def test_a_rolling_restart_is_invisible_on_the_shard_port(tmp_path: Path) -> None:
+    with run_cluster(tmp_path) as cluster:
+        try:
+            check_restarts(cluster, range(CLUSTER_SIZE), SHARD_STEPS)
+        except AssertionError as error:
+            cause = error.__cause__
+            if isinstance(cause, ClientError) and not SERVER_ERROR.search(str(cause)):
+                raise LostConnectionError from cause
+            raise
 
 
 def test_a_rolling_restart_is_invisible_on_the_direct_port(tmp_path: Path) -> None:

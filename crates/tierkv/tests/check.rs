@@ -85,3 +85,11 @@ fn failover_and_rolling_restart_meet_their_limits() {
 fn failover_and_rolling_restart_meet_their_limits_on_the_direct_port() {
     run_check("--scenario failover --direct --nodes 4 --read-rate 2000 --write-rate 300");
 }
+
+/// Both releases are this one. `tests/compatibility` has the data of earlier ones.
+#[test]
+#[ignore = "runs a cluster for 60 s"]
+fn rolling_upgrade_fails_no_request() {
+    let options = "--scenario upgrade --nodes 4 --duration 2s --read-rate 2000 --write-rate 300";
+    run_check(&format!("{options} --old-binary {}", env!("CARGO_BIN_EXE_tierkv")));
+}

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
+use tierkv_node::node::NodeConfig;
 use tierkv_runtime::TaskClass;
 use tierkv_runtime::instrument::record_probe;
 use tierkv_store::{Fault, FaultRule, Method};
@@ -16,7 +17,7 @@ use crate::backups::{PromotedNode, promote_backup, run_one_pass};
 use crate::client::Client;
 use crate::failure::Check;
 use crate::nemesis::FaultKind;
-use crate::parameters::{ClockMode, Parameters};
+use crate::parameters::{ClockMode, Parameters, create_default_config};
 use crate::resp::Reply;
 use crate::tools::Tool;
 use crate::workload::CLIENT_PORTS;
@@ -48,6 +49,12 @@ pub fn draw_parameters(seed: u64) -> Parameters {
         has_ingests: true,
         ..if seed.is_multiple_of(2) { parameters.with_merged_logs() } else { parameters }
     }
+}
+
+/// Like [`draw_parameters`], but the nodes' only options are a snapshot schedule and an SSD cache.
+pub fn draw_default_parameters(seed: u64) -> Parameters {
+    let node = NodeConfig { disk_cache_bytes: 1 << 30, ..create_default_config() };
+    Parameters { node, has_direct_routing: true, ..draw_parameters(seed) }.with_snapshots()
 }
 
 /// A key with one client, which never adds a member twice, and stops after an unknown outcome.

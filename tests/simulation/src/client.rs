@@ -126,7 +126,14 @@ impl Client {
             Some(connection) => connection,
             None => {
                 let stream = process.connect_to_port(self.port, self.random.draw(0..2))?;
-                (Connection::new(stream), WatchTracker::default())
+                let mut connection = Connection::new(stream);
+                if self.port == Port::Cluster && self.world.parameters.has_direct_routing {
+                    let declaration = [String::from("CLIENT ROUTING DIRECT")];
+                    connection.send_commands(declaration.iter()).await.then_some(())?;
+                    let deadline = Instant::now() + self.timeout;
+                    timeout_at(deadline, connection.receive_reply()).await.ok()??;
+                }
+                (connection, WatchTracker::default())
             }
         };
         register_watches(&self.world, commands);

@@ -74,6 +74,8 @@ pub struct Parameters {
     pub has_replicas: bool,
     /// Whether the cluster has the feature `ReplicaReads`.
     pub has_terms: bool,
+    /// Clients of the direct port send `CLIENT ROUTING DIRECT`, which replaces `direct_writes`.
+    pub has_direct_routing: bool,
 
     pub fault_kinds: Vec<FaultKind>,
     pub fault_duration: Duration,
@@ -94,12 +96,17 @@ pub fn get_peer_address(index: usize) -> SocketAddr {
     ([127, 0, 0, 1], 8000 + index as u16).into()
 }
 
+/// Returns the settings of a node with 8 GiB and no options.
+pub fn create_default_config() -> NodeConfig {
+    let budget = MemoryBudget::divide(8 << 30, MemoryOverrides::default())
+        .expect("the default pools fit 8 GiB");
+    NodeConfig::new(ClusterConfig::new("", "", get_peer_address(0)), &budget)
+}
+
 impl Parameters {
     /// Returns default settings, one namespace, no random clients and no faults.
     pub fn new(node_count: usize) -> Self {
-        let budget = MemoryBudget::divide(8 << 30, MemoryOverrides::default())
-            .expect("the default pools fit 8 GiB");
-        let mut node = NodeConfig::new(ClusterConfig::new("", "", get_peer_address(0)), &budget);
+        let mut node = create_default_config();
         node.server.direct_writes = true;
         node.engine.late_upload_window = Duration::ZERO;
         // The random clients write their keys again after ERASE; see `with_erase_blocks`.
@@ -134,6 +141,7 @@ impl Parameters {
             has_scripts: false,
             has_replicas: false,
             has_terms: true,
+            has_direct_routing: false,
             fault_kinds: Vec::new(),
             fault_duration: Duration::ZERO,
             mean_fault_interval: Duration::from_secs(1),

@@ -49,12 +49,10 @@ pub async fn check_service(world: &Arc<World>) {
     let responses = read_all_keys(world).await;
     let write_key = async |(key, response): (u64, Option<Response>)| {
         let mut client = Client::new(world);
-        if response.is_none() && world.parameters.has_erase_blocks() {
-            // The history would record the blind ERASE below as a DEL.
-            return;
-        }
         if response.is_none() {
-            let erase = Request { is_alternative: true, ..Request::new(key, Operation::Delete) };
+            let has_blocks = world.parameters.has_erase_blocks();
+            let operation = if has_blocks { Operation::Erase } else { Operation::Delete };
+            let erase = Request { is_alternative: true, ..Request::new(key, operation) };
             if client.complete_request(erase).await.and(client.read_key(key).await).is_none() {
                 world.failures.report(Check::Progress, format!("key {key} is CORRUPT after ERASE"));
             }

@@ -98,9 +98,10 @@ impl Request {
             (Delete, Kind::Pair) => format!("{delete} {name} {name}b"),
             (Delete, _) => format!("{delete} {name}"),
             // The block of one key must refuse the whole write of a pair.
-            (Erase, Kind::Pair) => {
+            (Erase, Kind::Pair) if !self.is_alternative => {
                 return create_transaction(&[format!("ERASE {name}"), format!("DEL {name}b")]);
             }
+            (Erase, Kind::Pair) => format!("ERASE {name} {name}b"),
             (Erase, _) => format!("ERASE {name}"),
             (Unblock, _) => format!("TIERKV UNBLOCK {name}"),
             (Increment, _) => format!("INCR {name}"),
@@ -116,17 +117,14 @@ impl Request {
         };
         match error.split(' ').next()? {
             "ERASED" => Some(Outcome::Completed(Response::Erased)),
-            // The earlier attempt may have got ERASED, so this proves no write.
-            _ if parameters.has_erase_blocks() && error.contains("already ran") => {
-                self.id.map(|_| Outcome::Refused)
-            }
             "MOVED" | "TRYAGAIN" | "OOM" | "UNAVAILABLE" | "CORRUPT" | "EXECABORT" => {
                 Some(Outcome::Refused)
             }
             "NOWATCH" => Some(Outcome::Refused),
             // No simulated client reuses a request ID for another request.
             "EXPIREDID" if error.contains("already ran") => {
-                self.id.map(|_| Outcome::Completed(Response::Done))
+                let response = Response::for_expired_reply(parameters.has_erase_blocks());
+                self.id.map(|_| Outcome::Completed(response))
             }
             "EXPIREDID" => self.id?.unix_ms.map(|_| Outcome::Refused),
             "INDETERMINATE" => Some(Outcome::Indeterminate),

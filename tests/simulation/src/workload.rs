@@ -149,8 +149,8 @@ impl Workload {
             let unix_ms = random.draw_flag(0.5).then(|| world.env.get_unix_ms());
             RequestId { number: value, unix_ms }
         });
-        let has_alternative =
-            operation != Operation::Delete || !world.parameters.has_erase_blocks();
+        let has_alternative = !matches!(operation, Operation::Delete | Operation::Erase)
+            || !world.parameters.has_erase_blocks();
         Request { key, operation, id, is_alternative: random.draw_flag(0.3) && has_alternative }
     }
 

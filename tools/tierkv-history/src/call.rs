@@ -125,7 +125,9 @@ fn merge_attempts<'a>(events: &[&'a Event]) -> Result<Vec<Call<'a>>, &'a Event> 
             });
         }
         let (call, Some(response)) = (&mut calls[index], response) else { continue };
-        if call.response == Response::Done {
+        if response == Response::DoneOrErased && call.is_required {
+            // The earlier response says at least as much.
+        } else if matches!(call.response, Response::Done | Response::DoneOrErased) {
             (call.event, call.response) = (event, response);
         } else if response != Response::Done && response != call.response {
             return Err(event);
@@ -170,7 +172,7 @@ fn limit_indeterminate_calls(calls: &mut [Call<'_>]) {
         matches!(
             call.operation,
             Operation::Write { .. } | Operation::Swap { .. } | Operation::Increment
-        ) && call.response != Response::Erased
+        ) && !matches!(call.response, Response::Erased | Response::DoneOrErased)
     };
     // `earliest_acknowledgements[index]` covers `calls[index..]`.
     let mut earliest_acknowledgements = vec![NEVER; calls.len() + 1];

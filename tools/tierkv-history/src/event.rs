@@ -52,8 +52,17 @@ pub enum Response {
     Flag(bool),
     /// `ERASED`: the write would have stored a value under a blocked key.
     Erased,
+    /// The repeat of a request whose reply is erased, in a cluster with erase blocks.
+    DoneOrErased,
     /// Damaged bytes, another key's value, or keys of one transaction that differ. Always a violation.
     Invalid,
+}
+
+impl Response {
+    /// Returns the meaning of "already ran". With erase blocks, the first attempt may have got `ERASED`.
+    pub fn for_expired_reply(has_erase_blocks: bool) -> Self {
+        if has_erase_blocks { Self::DoneOrErased } else { Self::Done }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

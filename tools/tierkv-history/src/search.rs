@@ -66,14 +66,17 @@ impl ConfigurationSet {
 
 /// Returns the next state, or `None` if `call` cannot have responded as it did in `state`.
 fn apply_call(call: &Call<'_>, state: State) -> Option<State> {
+    let may_be_erased = call.response == Response::DoneOrErased;
+    let response = if may_be_erased { Response::Done } else { call.response };
     if state != BLOCKED {
-        return apply_unblocked_call(call.operation, call.response, state);
+        return apply_unblocked_call(call.operation, response, state);
     }
     let stores_value = apply_unblocked_call(call.operation, Response::Done, None)
         .is_some_and(|next_state| next_state.is_some() && next_state != BLOCKED);
-    match (call.operation, call.response) {
+    match (call.operation, response) {
         (Operation::Unblock, Response::Done | Response::Flag(true)) => Some(None),
         (Operation::Unblock, _) => None,
+        _ if may_be_erased => Some(BLOCKED),
         (_, Response::Erased) => stores_value.then_some(BLOCKED),
         (operation, response) => {
             matches!(apply_unblocked_call(operation, response, None)?, None | BLOCKED)

@@ -237,3 +237,16 @@ fn write_gets_erased_only_between_an_erase_and_its_unblock() {
     let history = [erase, write_at(10, 1, Unanswered), read_at(20, 1)];
     assert_eq!(get_verdict(&history), Some(Resurrection));
 }
+
+#[test]
+fn repeat_without_a_reply_proves_its_write_unless_the_key_was_blocked() {
+    let check = |operation, value: Option<u64>| {
+        let attempts = [write_at(10, 1, Unanswered), write_at(20, 1, Completed(DoneOrErased))];
+        let [first, repeat] = attempts.map(add_request_id);
+        get_verdict(&[run_at(0, operation, DONE), first, repeat, read_at(30, value)])
+    };
+    assert_eq!(check(Delete, Some(1)), None);
+    assert!(check(Delete, None).is_some());
+    assert_eq!(check(Erase, None), None);
+    assert!(check(Erase, Some(1)).is_some());
+}

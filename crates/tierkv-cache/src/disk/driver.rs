@@ -298,3 +298,6 @@ impl<Q: KernelQueue> Driver<Q> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -57,6 +57,7 @@ pub(super) async fn maintain_witnesses(
         let proposal_age = proposal_time.get_or_insert_with(Instant::now).elapsed();
         let delay = compute_change_delay(ownership, owned, &current, layout.live_count);
         if proposal_age < delay {
+            record_probe("cluster.witness_change_delayed");
             sleep(RETRY_INTERVAL.min(delay - proposal_age)).await;
             continue;
         }

@@ -150,7 +150,9 @@ impl Namespace {
     pub(crate) fn advance_mark(&self, batch: u64, clock_ms: u64) {
         let mut state = self.term_state.lock();
         state.marked_batch = state.marked_batch.max(batch);
-        state.marked_clock_ms = state.marked_clock_ms.max(clock_ms);
+        if !is_bug_planted("mark_omits_clock") {
+            state.marked_clock_ms = state.marked_clock_ms.max(clock_ms);
+        }
         self.expose_marked_batch(&state);
     }
 

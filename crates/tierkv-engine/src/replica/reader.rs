@@ -105,8 +105,9 @@ impl ReplicaReader {
                 .ok_or(ReplicaRefusal::NoTerm)?
         };
         let own_time = engine.time_source.get_time();
-
-        let now_ms = own_time.now_ms.max(clock_ms).max(mark.clock_ms);
+        let marked_ms =
+            if is_bug_planted("replica_ignores_marked_clock") { 0 } else { mark.clock_ms };
+        let now_ms = own_time.now_ms.max(clock_ms).max(marked_ms);
         let time = TimeBounds { now_ms, latest_ms: own_time.latest_ms.max(now_ms) };
         if time.latest_ms > mark.horizon.time_ms && !is_bug_planted("replica_ignores_horizon") {
             record_probe("engine.replica_passed_horizon");

@@ -260,6 +260,7 @@ fn replay_record(
     let find_version = |batch: u64| {
         let row = base.filter(|row| (batch..=batch.max(merged_batch)).contains(&row.get_batch()));
         row.map(|row| row.get_record())
+            .filter(|base| !is_bug_planted("lost_edit_of_tombstone") || base.get_kind().is_value())
     };
     let resolved = replay_edit(record, find_version).unwrap_or_else(|error| {
         tracing::error!(%error, "cannot replay an edit; its key returns CORRUPT until it is replaced");

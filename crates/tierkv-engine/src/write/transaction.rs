@@ -148,7 +148,9 @@ impl<'a> Transaction<'a> {
     pub(super) fn add_read(&mut self, record: Record, base_batch: Option<u64>) {
         let base_batch = base_batch.filter(|_| {
             record.get_length() > MAX_COPIED_BYTES
-                && (record.get_kind().is_value() || is_bug_planted("edit_of_tombstone"))
+                && (record.get_kind().is_value()
+                    || is_bug_planted("edit_of_tombstone")
+                    || is_bug_planted("lost_edit_of_tombstone"))
         });
         self.set_version(Content::Record(record), false).difference = base_batch
             .map(|base_batch| Difference { base_batch, changes: 0..0, is_complete: true });

@@ -315,22 +315,29 @@ async fn unreachable_owner_fails_each_command_after_two_seconds() {
     join_all((0..9).zip(commands.iter().cycle()).map(run_command)).await;
 }
 
-#[tokio::test(start_paused = true)]
-async fn cached_read_passes_writes_that_exhaust_the_client_buffers_in_an_outage() {
-    const LIMIT_BYTES: usize = 256 << 10;
-    let config = ServerConfig { client_buffer_bytes: LIMIT_BYTES, ..ServerConfig::default() };
+/// Each writer sends 20 KB. The read follows once the owner's buffers hold `expected_bytes`.
+async fn check_read_beside_writers(limit_bytes: usize, writer_count: usize, expected_bytes: usize) {
+    let config = ServerConfig { client_buffer_bytes: limit_bytes, ..ServerConfig::default() };
     let (nodes, mut reader) = start_cluster(config).await;
     let key = nodes[1].find_owned_key();
     assert_eq!(reader.call(&format!("SET {key} 1")).await, "+OK");
     nodes.iter().for_each(Node::cut_off_store);
     let mut writers = Vec::new();
-    for index in 0..64 {
+    for index in 0..writer_count {
         let mut writer = nodes[2 * (index % 2)].connect_to_port(Port::Proxy);
         writer.send(&[format!("SET {key}{index} {}", "v".repeat(20_000))]).await;
         writers.push(writer);
     }
-    wait_until(|| nodes[1].server.get_statistics().client_buffer_bytes >= LIMIT_BYTES).await;
+    wait_until(|| nodes[1].server.get_statistics().client_buffer_bytes >= expected_bytes).await;
     assert_eq!(reader.call(&format!("GET {key}")).await, "$1");
+}
+
+#[tokio::test(start_paused = true)]
+async fn cached_read_passes_writes_that_exhaust_the_client_buffers_in_an_outage() {
+    check_read_beside_writers(256 << 10, 64, 256 << 10).await;
+    check_read_beside_writers(1 << 20, 256, 1 << 20).await;
+    // The entry nodes hold some of these writes back, so they cannot fill the owner's buffers.
+    check_read_beside_writers(1 << 20, 64, 512 << 10).await;
 }
 
 /// A client that resends the write would otherwise run it after the read.

@@ -167,9 +167,7 @@ async fn read_in_flight_behind_a_large_reply_waits_for_a_new_link() {
     other.backend.set_client_faults([slow_tables.with_key("/table/")]);
     deployment.network.block_streams(entry.peer_address, owner.peer_address);
     client.send(&[format!("GET {large_key}"), format!("GET {key}")]).await;
-    // The network retransmits every 200 ms, so a later heal can come too late for the 2 s within which
-    // the same read must fail in `read_of_a_silent_owner_beside_a_large_reply_fails_within_two_seconds`.
-    sleep(Duration::from_millis(1700)).await;
+    sleep(Duration::from_millis(1900)).await;
     deployment.network.heal();
     let replies = client.receive_replies(2).await;
     assert!(replies[0].len() > 100_000, "{}", replies[0]);

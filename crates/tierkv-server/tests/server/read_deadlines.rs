@@ -138,11 +138,10 @@ async fn cold_read_behind_a_write_that_waits_for_an_owner_gets_its_whole_timeout
     assert_eq!(replies, ["+OK", ":100001"]);
 }
 
-#[tokio::test(start_paused = true)]
-async fn pipeline_of_slow_loads_may_take_longer_than_one_read() {
+async fn check_pipeline_of_slow_loads(latency_ms: u64) {
     const READ_COUNT: usize = 6000;
     let (deployment, [entry, owner, _other]) = start_cold_nodes().await;
-    let slow_loads = create_table_fault(Fault::Latency(Duration::from_millis(500)));
+    let slow_loads = create_table_fault(Fault::Latency(Duration::from_millis(latency_ms)));
     deployment.backend.set_faults([slow_loads]);
     let tags = [owner.find_owned_key(), entry.find_owned_key()];
     let create_read = |index: usize| format!("STRLEN {}cold0", tags[index % 2]);
@@ -150,6 +149,18 @@ async fn pipeline_of_slow_loads_may_take_longer_than_one_read() {
     let replies = entry.connect_to_port(Port::Proxy).run_pipeline(&reads).await;
     assert_eq!(replies.iter().find(|reply| *reply != ":100001"), None);
     assert!(start_time.elapsed() > 2 * READ_LIMIT, "it took only {:?}", start_time.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn pipeline_of_slow_loads_may_take_longer_than_one_read() {
+    check_pipeline_of_slow_loads(500).await;
+}
+
+/// Known issue: journal/bugs/slow-loads-fail-long-pipeline.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the read did not finish within read_timeout of its arrival")]
+async fn known_bug_pipeline_of_slower_loads_succeeds() {
+    check_pipeline_of_slow_loads(600).await;
 }
 
 #[tokio::test(start_paused = true)]

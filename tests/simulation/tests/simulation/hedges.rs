@@ -115,7 +115,7 @@ async fn fetch_through_fault(world: Arc<World>, fault: OwnerFault, has_outage: b
     let _writer = world.spawn(write_continuously(world.clone(), entry.clone()));
     sleep(5 * SECOND).await;
     let (fetch, expected) = create_fetch();
-    for index in 0..200 {
+    for index in 0..300 {
         if index == FAULT_INDEX {
             world.backend.set_faults(has_outage.then_some(Fault::Unavailable.into()));
             match fault {

@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use tierkv_simulation::run_seed;
+use tierkv_simulation::parameters::Parameters;
+use tierkv_simulation::{run_random_scenario, run_scenario, run_seed};
 
 use crate::stage::expect_success;
 
@@ -72,4 +73,24 @@ fn seed_replays_identically_also_on_another_thread() {
     }
     let fingerprints: BTreeSet<_> = first.iter().map(|report| report.fingerprint).collect();
     assert_eq!(fingerprints.len(), first.len());
+}
+
+/// Only a node with eight namespaces or more delays the replacement of a failed witness.
+#[test]
+fn seeds_pass_with_many_namespaces_on_each_node() {
+    let mut delayed_seed_count = 0;
+    for seed in 0..40 {
+        let parameters = Parameters {
+            node_count: 5,
+            namespace_count: 40,
+            key_count: 80,
+            tag_count: 40,
+            ..Parameters::draw(seed)
+        };
+        let report = run_scenario(seed, parameters, None, run_random_scenario);
+        expect_success(seed, &report);
+        delayed_seed_count +=
+            usize::from(report.probe_counts.contains_key("cluster.witness_change_delayed"));
+    }
+    assert!(delayed_seed_count >= 5, "{delayed_seed_count} seeds delayed a witness change");
 }

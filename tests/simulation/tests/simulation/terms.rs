@@ -158,6 +158,43 @@ fn list_other_witnesses(world: &World, replica: usize) -> Vec<usize> {
         .collect()
 }
 
+/// Writes key 0 with a TTL of 900 ms, on an owner whose clock is 400 ms ahead of its replica's.
+async fn write_with_fast_clock(world: &Arc<World>) -> (Stage, usize) {
+    let (mut stage, replica) = start_term(world).await;
+    *world.machines[stage.owner].clock.offset_ms.lock() = 400;
+    sleep(10 * SECOND).await;
+    let write = Operation::WriteExpiring { value: world.take_timestamp_us(), ttl_us: 900_000 };
+    stage.client.write_key(0, write).await;
+    (stage, replica)
+}
+
+/// The witnesses hold a time past the TTL, which the replica's own clock has not reached.
+#[test]
+fn replica_with_a_slow_clock_does_not_undo_an_expiry() {
+    async fn run(world: Arc<World>) {
+        let (mut stage, replica) = write_with_fast_clock(&world).await;
+        sleep(SECOND / 2).await;
+        stage.partition(&[stage.owner], &[replica]);
+        sleep(SECOND * 55 / 100).await;
+        stage.read_at(stage.owner).await;
+        read_at_replica(&world).await;
+    }
+    check_rule("replica_ignores_marked_clock", create_parameters(4).with_replicas(), run);
+}
+
+/// Without witnesses, the owner's read publishes a time past the TTL, which only a mark tells the replica.
+#[test]
+fn published_clock_expires_nothing_until_the_witnesses_hold_it() {
+    async fn run(world: Arc<World>) {
+        let (mut stage, _) = write_with_fast_clock(&world).await;
+        sleep(SECOND * 9 / 10).await;
+        stage.isolate_owner();
+        stage.read_at(stage.owner).await;
+        read_at_replica(&world).await;
+    }
+    check_rule("mark_omits_clock", create_parameters(4).with_replicas(), run);
+}
+
 /// The owner reaches only the replica, and does so before the feed's next retransmission.
 #[test]
 fn replica_refuses_once_it_has_ended_the_term() {

@@ -235,12 +235,7 @@ impl Recorder {
             }
             // The recorder never reuses a request ID for another request.
             "EXPIREDID" if step.request_id.is_some() && message.contains("already ran") => {
-                // The earlier attempt may have got ERASED, so with blocks this proves no write.
-                if self.has_erase_block {
-                    Outcome::Refused
-                } else {
-                    Outcome::Completed(Response::Done)
-                }
+                Outcome::Completed(Response::for_expired_reply(self.has_erase_block))
             }
             _ => {
                 self.report_protocol_error(format!(

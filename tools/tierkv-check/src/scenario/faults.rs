@@ -183,7 +183,9 @@ fn record_under_faults(
     })?;
     report.log_progress("faults and clients have stopped");
     report.add_figure("faults", format_counts(&fault_counts));
-    check_replica_reads(report, &replica_reads, &fault_counts);
+    let needs_replicas = (target.deployment.as_ref()).is_some_and(|own| own.nodes.len() >= 3)
+        && !args.node_arg.iter().any(|argument| argument.starts_with("--standby-interval"));
+    check_replica_reads(report, &replica_reads, &fault_counts, needs_replicas);
     if let Some((store, earlier)) = target.store.as_ref().zip(store_totals) {
         let totals = store.get_totals()?.subtract(&earlier);
         report.add_figure("store faults", format_counts(&totals.faults));
@@ -199,16 +201,22 @@ fn record_under_faults(
     deployment.start_stopped_nodes()
 }
 
-/// Replicas must have answered if a fault has silenced an owner.
+/// Replicas must have answered if a fault has silenced an owner. Unless `needs_replicas` is set, the
+/// cluster may have none.
 fn check_replica_reads(
     report: &mut Report,
     nodes: &[ReplicaReads],
     fault_counts: &BTreeMap<String, u64>,
+    needs_replicas: bool,
 ) {
     let reply_count: u64 = nodes.iter().map(|node| node.reply_count).sum();
     let was_owner_silenced =
         ["Kill", "Pause", "Isolate"].iter().any(|&name| fault_counts.contains_key(name));
-    if was_owner_silenced && nodes.iter().any(|node| node.had_protected_namespace) {
+    let had_replicas = nodes.iter().any(|node| node.had_protected_namespace);
+    if needs_replicas {
+        report.require("a namespace had a replica", had_replicas, had_replicas);
+    }
+    if was_owner_silenced && had_replicas {
         report.require("replicas answered reads", reply_count > 0, reply_count);
     } else {
         report.add_figure("reads that replicas answered", reply_count);

@@ -206,6 +206,7 @@ impl<'a> CollectionClient<'a> {
                 // The repeat of a transaction with a failed command lacks only the stored data.
                 Some((Ok(texts), _))
                     if request.id.is_some()
+                        && self.events.iter().any(|event| event.operation.id == request.id)
                         && has_code(texts, &["APPLIED"])
                         && has_code(texts, &["ERR", "WRONGTYPE"]) =>
                 {
