@@ -1,9 +1,9 @@
 # A refusal of `upgrade` omits that its remedy needs all nodes stopped
 
 - ID: 0.3/upgrade-check-3
-- State: open; a side effect of the fix of [the blocks that a repair loses](repair-before-upgrade-loses-blocks.md)
+- State: fixed
 - Found by: an independent model tester of the fixes
-- Test: none that is dependable yet
+- Test: `upgrade_is_refused_until_the_blocks_of_dropped_erasures_end` in `crates/tierkv-admin/tests/admin/before_upgrade.rs`
 
 ## Symptom
 
@@ -11,8 +11,8 @@ After a repair, `upgrade` told the operator to run `verify` and `repair` first. 
 
 ## Cause
 
-The message omits that the command needs `--apply`, with all nodes stopped.
+The message omitted that the command needs `--apply`, with all nodes stopped.
 
 ## Fix
 
-Not tried. With `--apply` and stopped nodes, the remedy works.
+The message names the whole command and the stop, and advises `verify` only beside damage.

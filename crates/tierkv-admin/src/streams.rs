@@ -4,11 +4,12 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use tierkv_engine::{EngineError, LogReader, StreamTail, mask_unlocated_batches};
 use tierkv_format::{
     LogEntry, Manifest, NamespaceId, SegmentId, SegmentKind, SlotMap, StreamId, StreamManifest,
 };
+use tierkv_runtime::instrument::is_bug_planted;
 use tierkv_store::{Download, Object, Priority};
 
 use crate::Admin;
@@ -25,6 +26,8 @@ const PUBLICATION_DELAY: Duration = Duration::from_millis(300);
 pub(crate) struct StreamContent {
     /// The streams with a manifest object that is missing or corrupt.
     pub lost_manifests: BTreeMap<StreamId, ManifestPair<StreamManifest>>,
+    /// The stream of the open attachment, and the manifests from which `tail` was read.
+    pub open_stream: Option<(StreamId, ManifestPair<StreamManifest>)>,
     /// Present if an attachment is open.
     pub tail: Option<StreamTail>,
     /// The stream of the open attachment shows that the manifest is an old copy.
@@ -83,6 +86,7 @@ impl<'a> StreamChecker<'a> {
                     }
                 }
                 content.tail = Some(tail);
+                content.open_stream = Some((stream, pair.clone()));
             }
             if !pair.list_lost().is_empty() {
                 content.lost_manifests.insert(stream, pair);
@@ -132,6 +136,30 @@ impl Admin {
         let namespace_count = self.cluster_record.namespace_count.into();
         let empty = StreamManifest { stream, namespace_count, ..StreamManifest::default() };
         pair.get_newest().map_or(empty, |manifest| StreamManifest::clone(manifest))
+    }
+
+    /// Ends the commits of a leader that still runs, and fails if it has made any since `contents` were
+    /// read. A stream with a lost manifest takes no commit, and is sealed when it is rebuilt.
+    pub(crate) async fn seal_open_streams(&self, contents: &[&StreamContent]) -> Result<()> {
+        let mut pairs = BTreeMap::new();
+        for (stream, pair) in contents.iter().filter_map(|content| content.open_stream.as_ref()) {
+            if !pairs.contains_key(stream) {
+                pairs.insert(*stream, self.read_pair(*stream).await?);
+            }
+            ensure!(
+                pairs[stream] == *pair,
+                "stream {stream} changed after the plan was made, so a node may be running"
+            );
+        }
+        for (stream, pair) in &pairs {
+            if pair.list_lost().is_empty()
+                && pair.get_newest().is_some_and(|head| !head.is_sealed)
+                && !is_bug_planted("repair_leaves_stream_open")
+            {
+                self.rebuild_stream(*stream, pair).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Writes a sealed copy of the surviving manifest to both objects. Takeovers then adopt the logs

@@ -1,6 +1,6 @@
 //! Refuses an upgrade that would turn existing damage into refused writes.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use tierkv_engine::{ClusterSettings, read_head};
 use tierkv_format::{Feature, FeatureSet, Manifest, NamespaceId};
 
@@ -9,22 +9,26 @@ use crate::backup::retry_step;
 use crate::owners::run_phase;
 
 const CONCURRENT_NAMESPACE_COUNT: usize = 32;
+const REPAIR_ADVICE: &str = "run `tierkv verify` and `tierkv repair` first";
 
 impl Admin {
     async fn check_tables(&self, namespace: NamespaceId) -> Result<()> {
         let head = read_head(&self.store, namespace).await?.manifest;
         let mut ranges = head.tree.runs.iter().flat_map(|run| &run.damage);
-        ensure!(ranges.all(|range| range.is_dropped), "it has damaged ranges");
+        ensure!(ranges.all(|range| range.is_dropped), "it has damaged ranges; {REPAIR_ADVICE}");
         if let Some(repair_ms) = head.lost_erasures.iter().map(|range| range.repair_ms).max() {
             let settings = ClusterSettings::default().apply_stored(&self.cluster_record.settings);
             let age_ms = self.store.read_validated_time_ms().await?.saturating_sub(repair_ms);
             ensure!(
                 u128::from(age_ms) >= settings.erase_block.as_millis(),
-                "a repair within erase_block may have dropped records of ERASE; repeat the erasures \
-                 and run `tierkv repair --end-erase-blocks`, or upgrade once erase_block has passed"
+                "a repair within erase_block may have dropped records of ERASE; upgrade once erase_block \
+                 has passed, or repeat the erasures, stop all nodes, and run \
+                 `tierkv repair --end-erase-blocks --apply`"
             );
         }
-        self.check_copied_objects(&Manifest { logs: Vec::new(), ..Manifest::clone(&head) }).await
+        let tables = Manifest { logs: Vec::new(), ..Manifest::clone(&head) };
+        let result = self.check_copied_objects(&tables).await;
+        result.map_err(|error| anyhow!("{error:#}; {REPAIR_ADVICE}"))
     }
 
     /// Fails if `features` starts the erase blocks beside recorded damage, a missing table or a recently
@@ -35,9 +39,9 @@ impl Admin {
             && !record.features.contains(Feature::EraseBlocks)
         {
             let check = |namespace| retry_step(move || self.check_tables(namespace));
-            run_phase(record.namespace_count, CONCURRENT_NAMESPACE_COUNT, drop, check).await.context(
-                "after the upgrade, writes into a damaged range would fail; run `tierkv verify` and `tierkv repair` first",
-            )?;
+            run_phase(record.namespace_count, CONCURRENT_NAMESPACE_COUNT, drop, check)
+                .await
+                .context("after the upgrade, writes into a damaged range would fail")?;
         }
         Ok(())
     }

@@ -53,8 +53,9 @@ impl Admin {
         self.probe_downloads(plan).await?;
         store_record_copies(&self.store, &self.cluster_record).await?;
         let (mut unfinished_namespaces, mut has_future_time) = (Vec::new(), false);
-        for namespace_plan in plan.namespaces.iter().filter(|each| each.has_changes(&plan.options))
-        {
+        let changed = plan.namespaces.iter().filter(|each| each.has_changes(&plan.options));
+        self.seal_open_streams(&Vec::from_iter(changed.clone().map(|each| &each.streams))).await?;
+        for namespace_plan in changed {
             let namespace = namespace_plan.namespace;
             let result =
                 self.repair_namespace(namespace_plan, &plan.options, &plan.streams_with_data).await;

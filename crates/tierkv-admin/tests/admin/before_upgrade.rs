@@ -57,7 +57,10 @@ async fn upgrade_is_refused_until_the_blocks_of_dropped_erasures_end() {
         let admin = open_earlier_format(&bucket).await;
         admin.apply_repair(&admin.plan_repair(create_options(true)).await.unwrap()).await.unwrap();
         let error = format!("{:#}", admin.check_upgrade(FeatureSet::STABLE).await.unwrap_err());
-        assert!(error.contains("--end-erase-blocks"), "{error}");
+        assert!(
+            error.contains("stop all nodes, and run `tierkv repair --end-erase-blocks --apply`")
+        );
+        assert!(!error.contains("tierkv verify"), "{error}");
         if ends_erase_blocks {
             let options = RepairOptions { ends_erase_blocks, ..create_options(false) };
             admin.apply_repair(&admin.plan_repair(options).await.unwrap()).await.unwrap();

@@ -4,9 +4,11 @@ use std::time::Duration;
 
 use tierkv_admin::RepairOptions;
 use tierkv_engine::StoredSnapshot;
+use tierkv_runtime::instrument::plant_bug;
 use tierkv_store::{Fault, FaultRule, Method};
+use tokio::time::timeout;
 
-use crate::bucket::Bucket;
+use crate::bucket::{Bucket, KEY_COUNT};
 
 #[tokio::test(start_paused = true)]
 async fn verify_plan_and_snapshot_succeed_beside_writes() {
@@ -49,6 +51,33 @@ async fn verify_plan_and_snapshot_succeed_beside_writes() {
             biased;
             () = write_keys => {}
             () = run_tools => {}
+        }
+    }
+}
+
+/// Only a wrong `node forget --exited` lets such an owner pass the stop check.
+#[tokio::test(start_paused = true)]
+async fn repair_beside_an_owner_loses_no_write_that_its_stream_acknowledges() {
+    for (bug, writes_after_plan) in
+        [(None, false), (None, true), (Some("repair_leaves_stream_open"), false)]
+    {
+        plant_bug(bug);
+        let mut bucket = Bucket::create().await;
+        let owner = bucket.write_to_stream(5, &mut vec![None; KEY_COUNT]).await;
+        let write_key = async || {
+            let mut ticket = owner.submit_write("key", Some("value".into()));
+            matches!(timeout(Duration::from_secs(5), ticket.wait()).await, Ok(Ok(_)))
+        };
+        let admin = bucket.open_admin().await;
+        let options = RepairOptions { accepts_rollback: true, ..RepairOptions::default() };
+        let plan = admin.plan_repair(options).await.unwrap();
+        if writes_after_plan {
+            assert!(write_key().await);
+            let error = admin.apply_repair(&plan).await.unwrap_err();
+            assert!(error.to_string().contains("a node may be running"), "{error}");
+        } else {
+            admin.apply_repair(&plan).await.unwrap();
+            assert_eq!(write_key().await, bug.is_some());
         }
     }
 }
