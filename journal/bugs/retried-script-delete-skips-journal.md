@@ -1,7 +1,7 @@
 # The retry of a deleting script was acknowledged although the backup lacked the delete
 
 - ID: 0.3/outside-2, 0.3/core-check-1
-- State: fixed, except for undeclared keys after a change of the owner
+- State: fixed
 - Found by: an independent model tester
 - Test: `crates/tierkv-server/tests/server/journaled_scripts.rs`; `retry_of_a_deleting_script_waits_for_the_journal` and `retry_of_a_deleting_script_after_a_restart_waits_for_the_next_pass` in `crates/tierkv/tests/process/journaled_deletes.rs`
 
@@ -23,8 +23,8 @@ Two designs were rejected. Journaling every row that a script reads would fail a
 
 The first fix checked only the keys that were read. A second tester showed that the retry of `if SET marker NX then DEL card` reads none with a ledger entry.
 
-One case remains without `ONCE`: the owner changes, and the first attempt deleted undeclared keys that the retry does not read. If the retry then writes a row, or finds no ledger entry, it is acknowledged. Nothing stored links its keys to those deletes. `tests/known_bugs/test_script_retries.py` shows it. With `ONCE`, that repeat gets `INDETERMINATE` until the next pass.
+A retry need not read the undeclared keys that its first attempt deleted. So such a call, without `ONCE`, adds a ledger entry for the digest of its text, keys and arguments. While that entry is in the gap, the same call gets `INDETERMINATE`, whatever it would write. See `tests/known_bugs/test_script_retries.py`. A call with other arguments is another request.
 
 ## Cost
 
-With a backup, a script takes one more lock. From a takeover until the next pass, it looks up three ledger entries for each of these keys, and gets `INDETERMINATE` if it changes nothing and one of those keys had a delete since the last pass. `backup --follow` starts a pass every 20 s.
+With a backup, a script takes one more lock. From a takeover until the next pass, it looks up three ledger entries for each of these keys, and gets `INDETERMINATE` if it changes nothing and one of those keys had a delete since the last pass. A script that deletes undeclared keys, and is always called with the same arguments, stops from each takeover or planned move until the next pass; declaring the keys, or `ONCE`, avoids that. `backup --follow` starts a pass every 20 s.

@@ -1,9 +1,9 @@
 # After a repair has dropped an `ERASE`, the role `write` passes its block with `IMPORT`
 
 - ID: 0.3/restore-check-6
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: the expected failure `test_known_bug_writer_cannot_import_a_key_whose_erase_a_repair_has_dropped` in `tests/known_bugs/test_users.py`
+- Test: `imported_row_passes_a_dropped_erase_only_if_it_restores_erased_keys` in `crates/tierkv-admin/tests/admin/erase_blocks.rs`; `test_writer_cannot_import_a_key_whose_erase_a_repair_has_dropped` in `tests/known_bugs/test_users.py`
 
 ## Symptom
 
@@ -11,8 +11,12 @@ The log with 40 erasures was lost, and `repair --drop-damaged` kept their blocks
 
 ## Cause
 
-`is_import_blocked` reads only the key's ledger entry, which is lost, and not the time of the lost erasures. Any writer can state that its source lies in the namespace's history.
+The filter read only the key's ledger entry, which was lost, and an imported row skipped the check of other writes. Any writer can state that its source lies in the namespace's history.
 
 ## Fix
 
-Not tried.
+An imported row that creates such a key gets `CORRUPT`, as any write does (B7). Only `RESTOREERASED` passes, which needs the role `admin` and has an audit line.
+
+## Cost
+
+`--accept-lost-deletes` alone no longer imports these keys. It needs `--bulk`, and so the bucket, or `repair --end-erase-blocks` first.

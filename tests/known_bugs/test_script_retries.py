@@ -2,16 +2,13 @@
 
 import signal
 
-import pytest
-
 from connection import ErrorReply
 from deployment import Deployment, check_promise
 
 JOURNAL_OUTAGE = {"fault": "unavailable", "methods": ["PUT"], "key_contains": "backup/journal/"}
 
 
-@pytest.mark.known_bug("0.3/outside-2")
-def test_known_bug_retry_of_a_guarded_delete_of_an_undeclared_key_waits_for_the_backup(
+def test_retry_of_a_guarded_delete_of_an_undeclared_key_waits_for_the_backup(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     connection = deployment.create_cluster()

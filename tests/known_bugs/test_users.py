@@ -32,8 +32,7 @@ def test_script_can_be_replayed_after_its_user_gains_a_prefix(
     assert deployment.connect().run_command("GET", "card:1") == "1"
 
 
-@pytest.mark.known_bug("0.3/restore-check-6")
-def test_known_bug_writer_cannot_import_a_key_whose_erase_a_repair_has_dropped(
+def test_writer_cannot_import_a_key_whose_erase_a_repair_has_dropped(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     deployment.write_users("allow_erase = false")

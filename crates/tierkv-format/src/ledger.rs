@@ -137,6 +137,16 @@ impl LedgerKey {
         EntryKey::new(key.get_slot(), digest, deletion)
     }
 
+    /// Returns the key of the entry for a script call that deleted data of an undeclared key. `parts` are
+    /// its text, keys and arguments. Every other reader takes it for the entry of an unknown field.
+    pub fn compute_script_entry_key<'a>(
+        &self,
+        slot: u16,
+        parts: impl IntoIterator<Item = &'a [u8]>,
+    ) -> EntryKey {
+        EntryKey::new(slot, compute_short_digest(&self.0, b"script", parts), Deletion::Field(&[]))
+    }
+
     pub fn compute_write_entry_key(&self, position: Position) -> EntryKey {
         self.compute_entry_key(Key { position, bytes: &[] }, Deletion::Write)
     }

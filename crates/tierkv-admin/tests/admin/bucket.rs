@@ -291,6 +291,21 @@ impl NamedProcess {
         Ok(self.namespace.submit(request).wait().await?.reply == [1])
     }
 
+    /// Stores a row as `IMPORT` does.
+    pub async fn import_row(&self, key: &str, source: Source) -> Result<(), WriteError> {
+        let mut request = self.create_request(key, move |transaction, key| {
+            transaction.set_block_policy(tierkv_engine::BlockPolicy::Admit);
+            if let RowFilter::Keep { .. } = transaction.filter_row(key, source, std::iter::empty())
+            {
+                transaction.put(key, RecordKind::String, Expiry::NEVER, b"value");
+            }
+            Vec::new()
+        });
+        let key = self.hasher.hash_key(key.as_bytes());
+        self.namespace.declare_imported_row(&mut request, key, source, std::iter::empty());
+        self.namespace.submit(request).wait().await.map(drop)
+    }
+
     pub fn submit_request(
         &self,
         key: &str,

@@ -22,7 +22,7 @@ pub enum BlockPolicy {
     Refuse,
     /// That write stores nothing, and the request continues.
     Drop,
-    /// The row is stored, because [`Transaction::filter_row`] has admitted it.
+    /// The row is stored, because [`Transaction::filter_row`] has admitted it. That sees no lost ERASE.
     Admit,
 }
 
@@ -31,6 +31,8 @@ pub(super) struct Blocks<'a> {
     ledger: &'a Ledger,
     pub inputs: &'a InputReader,
     policy: BlockPolicy,
+    /// The source of the last filtered row restores erased keys, which needs the role `admin`.
+    pub admits_lost_erasures: bool,
     dropped_count: u32,
     has_refused_write: bool,
     /// The transaction must run again with the records of these keys.
@@ -46,6 +48,7 @@ impl<'a> Blocks<'a> {
             ledger,
             inputs,
             policy: BlockPolicy::Refuse,
+            admits_lost_erasures: false,
             dropped_count: 0,
             has_refused_write: false,
             missing_keys: Vec::new(),
@@ -118,14 +121,18 @@ impl Transaction<'_> {
     pub(super) fn admit_row(&mut self, key: Key<'_>) -> bool {
         let ledger = self.blocks.ledger;
         let Some(start_ms) = ledger.get_block_start_ms(self.get_time_ms()) else { return true };
-        let may_be_blocked = (ledger.get_block_filter().may_contain_any(start_ms)
-            && ledger.may_block_position(key.position, start_ms))
-            || !self.blocks.written_entries.is_empty()
-            || ledger.get_lost_erasures().has_repair_since(start_ms);
-        if !may_be_blocked
-            || self.blocks.policy == BlockPolicy::Admit
-            || !self.is_key_blocked(key, start_ms)
-        {
+        let has_lost_erasures = ledger.get_lost_erasures().has_repair_since(start_ms);
+        let may_be_blocked = if self.blocks.policy == BlockPolicy::Admit {
+            has_lost_erasures
+                && !self.blocks.admits_lost_erasures
+                && !is_bug_planted("import_passes_lost_erasure")
+        } else {
+            (ledger.get_block_filter().may_contain_any(start_ms)
+                && ledger.may_block_position(key.position, start_ms))
+                || !self.blocks.written_entries.is_empty()
+                || has_lost_erasures
+        };
+        if !may_be_blocked || !self.is_key_blocked(key, start_ms) {
             return true;
         }
         record_probe("engine.write_blocked");

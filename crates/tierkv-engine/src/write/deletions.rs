@@ -197,6 +197,7 @@ impl Transaction<'_> {
             ..LedgerEntry::default()
         };
         self.journal_row(key);
+        self.script_reads.record_delete(key);
         let entry_key = ledger_key.compute_entry_key(key, deletion);
         self.add_write(entry.to_record(entry_key.view()));
         if deletion == Deletion::Erase {
@@ -384,6 +385,7 @@ impl Transaction<'_> {
         fields: impl Iterator<Item = &'a [u8]>,
     ) -> RowFilter {
         let ledger = self.deletions.ledger;
+        self.blocks.admits_lost_erasures = source.restore_before_ms.is_some();
         let cutoff_ms = match ledger.get_cutoff_ms(source, self.time.get_bounds().latest_ms) {
             Ok(cutoff_ms) => cutoff_ms,
             Err(error) => {

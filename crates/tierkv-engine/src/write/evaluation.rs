@@ -190,7 +190,7 @@ impl Writer {
             transaction.get(watch.key.view());
         }
         let reply = evaluate(transaction);
-        let dependency = self.check_script_reads(state, transaction);
+        let dependency = self.check_script_reads(state, transaction, request.request_id.is_some());
         if !transaction.blocks.missing_keys.is_empty() {
             return Err(WriteError::Erased);
         }

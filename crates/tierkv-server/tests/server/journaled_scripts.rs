@@ -48,3 +48,40 @@ async fn retry_that_finds_nothing_to_delete_is_not_acknowledged() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn retry_that_reads_no_deleted_key_is_not_acknowledged_after_a_restart() {
+    const GUARD: &str = "redis.call('SET',KEYS[1],1,'NX')and(redis.call('DEL','k'))";
+    for (bug, expected) in [(None, "-INDETERMINATE"), (Some("script_call_has_no_entry"), "$null")] {
+        plant_bug(bug);
+        for first_step in ["", "redis.call('INCR','{k}attempts');"] {
+            let delete = format!("EVAL {first_step}return({GUARD}) 1 {{k}}marker");
+            let reply = retry_delete(&delete, true).await;
+            assert!(reply.starts_with(expected), "{bug:?}, {delete}: {reply}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_same_call_with_an_undeclared_delete_waits_for_the_next_pass() {
+    let pair = BucketPair::new(Env::for_test(1));
+    let [node] = pair.source.start_nodes().await;
+    pair.run_pass().await.unwrap();
+    let format_call = |keys: &str| {
+        format!("EVAL redis.call('SET',KEYS[1],1);return(redis.call('DEL','k')) {keys}")
+    };
+    let [undeclared, declared, other] = ["1 {k}a 1", "2 {k}a k", "1 {k}a 2"].map(format_call);
+    for call in [&undeclared, &declared] {
+        assert_eq!(node.connect().call(call).await, ":0");
+    }
+    node.cluster.shut_down().await;
+    let node = pair.source.start_node(1).await;
+    sleep(Duration::from_secs(10)).await;
+    assert!(node.connect().call(&undeclared).await.starts_with("-INDETERMINATE"));
+    for call in [&declared, &other] {
+        assert_eq!(node.connect().call(call).await, ":0");
+    }
+    pair.run_pass().await.unwrap();
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(node.connect().call(&undeclared).await, ":0");
+}

@@ -156,14 +156,15 @@ impl<'a> ScriptRunner<'a> {
         let first_key = step.command.get_keys(step.arguments.view()).next();
         keyspace.script_key = first_key.map(|key| keyspace.hash_key(key).to_owned_key());
         if step.command.is_write() {
-            // A retry may return before it reads the keys that its first attempt deleted.
-            for key in step.command.get_keys(step.arguments.view()) {
-                keyspace.transaction.record_script_read(keyspace.hash_key(key));
-            }
+            let (call, _) = ScriptCaller::split_call(step.command, step.arguments.view());
+            let keys = call.keys.iter().map(|key| keyspace.hasher.hash_key(key));
+            let parts = [call.text].into_iter().chain(call.keys.iter()).chain(call.values.iter());
+            keyspace.transaction.start_script_call(keys, parts);
         }
         let savepoint = keyspace.transaction.create_savepoint();
         self.budget.add_steps(savepoint.get_key_count() as u64 * SAVEPOINT_STEPS_PER_KEY);
         let outcome = self.run_call(step.command, step.arguments.view(), Some(keyspace), writer);
+        keyspace.transaction.finish_script_call();
         if outcome == Outcome::Failed && !is_bug_planted("failed_script_keeps_writes") {
             record_probe("server.script_rolled_back");
             keyspace.transaction.roll_back(savepoint);
