@@ -1,9 +1,9 @@
 # A copy with the address of the source writes the original's journal
 
 - ID: 0.3/backup-check-1
-- State: open
+- State: partly fixed; no fix exists for the rest
 - Found by: an independent model tester of the fixes after 0.3.0
-- Test: the expected failure `test_known_bug_copy_at_an_equal_address_leaves_the_journal_unchanged` in `tests/known_bugs/test_backups.py`
+- Test: `tests/simulation/tests/simulation/backups/sources.rs`; `test_copy_from_before_the_last_pass_leaves_the_journal_unchanged` and the expected failure `test_known_bug_copy_at_an_equal_address_leaves_the_journal_unchanged` in `tests/known_bugs/test_backups.py`
 
 ## Symptom
 
@@ -11,8 +11,16 @@ A copy of the bucket had the source's URL on another server. A `DEL` on the copy
 
 ## Cause
 
-`is_source_store` accepts an equal URL if the record has no endpoint, or an equal one. The record has none on Amazon S3, and if 0.3.0 started the backup with `AWS_ENDPOINT_URL` and no later `backup` has run. One endpoint, such as `minio:9000`, can name different servers in two networks. The test has the equal endpoint.
+`is_source_store` accepted an equal URL if the record had no endpoint, or an equal one. The record has none on Amazon S3, and if 0.3.0 started the backup with `AWS_ENDPOINT_URL`. One endpoint, such as `minio:9000`, can name different servers in two networks.
 
 ## Fix
 
-Not tried. A copy has all objects of the source, so only a value that changes in both the source and the backup could distinguish them. [Copies at other addresses](copy-of-bucket-uses-original-backup.md) are refused.
+Each pass adds a numbered marker to the source, and then to the backup (Z9). A bucket without the backup's last number is refused, by nodes when they connect and after each pass, and by the tools. With `--follow`, that is 20 s after the copy was taken.
+
+Until that pass, the copy has the source's address and bytes, as the source has after a restart of its server, so nothing can refuse only the copy. A pass that runs on the copy first makes the original the outdated one.
+Markers that nodes add were rejected: a copy's node could then lock the original out without any command.
+
+## Cost
+
+A pass makes three uploads and eight listings more, and fails at its end if the source takes no upload. Each node makes four listings after each pass.
+A bucket that was restored from an old copy counts as a copy, so its deletes get `INDETERMINATE` until `--forget`. A promotion could have ignored them.

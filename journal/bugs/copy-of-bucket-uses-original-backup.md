@@ -19,5 +19,5 @@ A node or pass uses the backup only if its own URL is the source in the backup's
 
 ## Cost
 
-A node reads the backup's record when it connects. With another endpoint, it must reach the recorded one; `--accept-new-endpoint` replaces an address that no longer answers.
-A copy is still not recognized if it has the same URL and endpoint text, if the record has no endpoint and the URL is equal, or if it runs 0.3.0.
+A node reads the backup's record when it connects. With another endpoint, it must reach the recorded one, or [wait for a pass](unreachable-source-endpoint-fails-deletes.md); `--accept-new-endpoint` replaces an address that no longer answers.
+[A copy at an equal address](copy-at-equal-address-writes-journal.md) is recognized only after the source's next pass, and one that runs 0.3.0 never.

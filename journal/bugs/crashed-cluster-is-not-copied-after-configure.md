@@ -1,9 +1,9 @@
 # A pass fails on a crashed cluster whose record has changed
 
 - ID: 0.3/backup-check-5
-- State: open
+- State: fixed; only after `tierkv upgrade`
 - Found by: an independent model tester of the fixes for the backup
-- Test: `known_bug_pass_copies_a_crashed_cluster_whose_settings_have_changed` in `tests/simulation/tests/simulation/backups.rs`
+- Test: `pass_copies_a_crashed_cluster_whose_settings_have_changed` in `tests/simulation/tests/simulation/backups.rs`
 
 ## Symptom
 
@@ -15,4 +15,8 @@ A pass [waits for every owner to adopt the record](deletes-go-to-former-backup-s
 
 ## Fix
 
-None yet; start or forget the nodes first. A limit on the wait let deletes return. Storing the revision of the last change of location would end it safely.
+With the feature `BackupRevision`, the cluster record has the revision in which the backup's location last changed, and a pass waits only for that one (Z1). A limit on the wait had [let deletes return](repeated-backup-move-loses-deletes.md).
+
+## Cost
+
+One field of the cluster record. After a change of the location itself, a crashed cluster still needs its nodes started or forgotten.

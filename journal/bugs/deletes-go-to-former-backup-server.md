@@ -15,10 +15,10 @@ The location changed under the same ID, and only a first copy waited for the own
 
 ## Fix
 
-Unless the cluster is stopped, a pass copies a namespace only once its head has the revision of the cluster record that the process found at its start (Z1). That also covers a command that was killed after the change.
+Unless the cluster is stopped, a pass copies a namespace only once its head has a revision of the cluster record with the location that the process found at its start (Z1). That also covers a command that was killed after the change.
 
 ## Cost
 
-After a change of the record, a new `backup` process waits for each namespace's owner. So [a crashed cluster cannot be copied](crashed-cluster-is-not-copied-after-configure.md) after such a change.
+After a change of the location, a new `backup` process waits for each namespace's owner. Before `tierkv upgrade`, it does so [after any change of the record](crashed-cluster-is-not-copied-after-configure.md).
 
 Ending that wait after 30 s was tried and undone. A model tester killed and repeated the command while one owner was cut off, and that owner's later deletes returned in a promotion (0.3/tools-check-1). `repeated_pass_does_not_succeed_before_the_owner_knows_the_new_location` in `tests/simulation/tests/simulation/backups.rs` covers it.

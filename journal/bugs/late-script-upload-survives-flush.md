@@ -1,9 +1,9 @@
 # A late upload to the backup revives a flushed script
 
 - ID: 0.3/backup-check-6
-- State: open
+- State: partly fixed
 - Found by: an independent model tester of the fixes after 0.3.0
-- Test: the expected failure `test_known_bug_late_upload_of_a_flushed_script_is_deleted` in `tests/known_bugs/test_backups.py`
+- Test: `pass_deletes_the_late_upload_of_a_flushed_script` in `tests/simulation/tests/simulation/backups.rs`; `test_last_pass_deletes_the_late_upload_of_a_flushed_script` and the expected failure `test_known_bug_upload_of_a_flushed_script_after_the_last_pass_is_deleted` in `tests/known_bugs/test_backups.py`
 
 ## Symptom
 
@@ -11,8 +11,14 @@ One PUT of a script to the backup applied 12 s late, after `SCRIPT FLUSH` and a 
 
 ## Cause
 
-`copy_scripts` deletes scripts only while the generations of the two buckets differ. Otherwise it assumes that the source has lost them.
+`copy_scripts` deleted scripts only while the generations of the two buckets differed. Otherwise it assumed that the source had lost them.
 
 ## Fix
 
-Not tried.
+After any flush, each pass deletes the scripts that the source lacks, unless their names have the current generation.
+
+An upload that applies after the last pass still survives the promotion. Readers cannot ignore the names of other generations: a script that 0.3.0 loaded has none, and the generation is an ETag, which can differ between the buckets.
+
+## Cost
+
+If the source loses a script without a generation in its name, and has had a flush before, the backup deletes it too.

@@ -1,9 +1,9 @@
 # A promotion loses the ledger floor of a migration that started on 0.3.0 nodes
 
 - ID: 0.3/upgrade-check-1
-- State: open; a remainder of [the lost floor](promotion-loses-migration-floor.md), since its fix lets a cutover succeed while the backup is down
+- State: fixed
 - Found by: an independent model tester of the fixes
-- Test: none that is dependable yet
+- Test: `inherited_migration_ends_without_the_backup_only_if_that_has_its_start` in `tests/simulation/tests/simulation/backups.rs`
 
 ## Symptom
 
@@ -12,8 +12,12 @@ The promoted cluster imported an older file that the former cluster had refused 
 
 ## Cause
 
-`close_migration` ignores the journal's error, and assumes that the start was journaled. An owner of 0.3.0 journals no start.
+`close_migration` ignored the journal's error, and assumed that the start was journaled. An owner of 0.3.0 journals no start.
 
 ## Fix
 
-Not tried. Run no `migrate` while the nodes are upgraded.
+A new owner journals the open migrations. The end of a run tolerates a failed upload only if the same owner has journaled them (Z4).
+
+## Cost
+
+A cutover fails while the backup has been down since an owner's takeover.

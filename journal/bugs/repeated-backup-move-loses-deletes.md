@@ -20,4 +20,4 @@ That limit is removed.
 
 ## Cost
 
-[A crashed cluster cannot be copied](crashed-cluster-is-not-copied-after-configure.md) after a change of its record.
+[A crashed cluster cannot be copied](crashed-cluster-is-not-copied-after-configure.md) after a change of the location.

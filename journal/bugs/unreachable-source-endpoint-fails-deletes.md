@@ -1,9 +1,9 @@
 # A node that cannot reach the recorded endpoint of the source fails every delete
 
 - ID: 0.3/backup-check-3
-- State: open
+- State: fixed
 - Found by: an independent model tester of the fixes after 0.3.0
-- Test: the expected failure `test_known_bug_node_without_the_recorded_endpoint_acknowledges_deletes` in `tests/known_bugs/test_backups.py`
+- Test: `test_node_without_the_recorded_endpoint_acknowledges_deletes_after_a_pass` in `tests/known_bugs/test_backups.py`
 
 ## Symptom
 
@@ -15,4 +15,9 @@ A node with another endpoint than the recorded one [proves that it is no copy](c
 
 ## Fix
 
-Not tried. Accepting an unreachable endpoint would let an isolated copy write the journal. `backup --endpoint ADDRESS --accept-new-endpoint` records an address that the nodes reach. If they and the backup's host have no address in common, no setting serves both.
+Such a node also adds a marker of its address to its own bucket. A pass copies the source's markers to the backup, and so confirms that address for good (Z9). It never sees the marker of a copy.
+Accepting an unreachable endpoint at once would let an isolated copy write the journal.
+
+## Cost
+
+Deletes still get `INDETERMINATE` from the first start of a node with that address until the next pass, which is at most 20 s with `--follow`.

@@ -1,8 +1,10 @@
 """A backup must have each acknowledged delete of its source, and no other."""
 
 import shutil
+import subprocess
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Literal
 
 import pytest
 
@@ -83,47 +85,75 @@ def check_delete_holds(deployment: Deployment, backup: StandIn, has_trigger: boo
         assert has_trigger
 
 
-@pytest.mark.known_bug("0.3/backup-check-1")
-def test_known_bug_copy_at_an_equal_address_leaves_the_journal_unchanged(
-    deployment: Deployment, has_trigger: bool
+def check_copy_at_an_equal_address(
+    deployment: Deployment, has_trigger: bool, has_later_pass: bool
 ) -> None:
     source, backup = start_with_backup(deployment)
     deployment.stop_nodes()
     deployment.delete_cache(0)
     shutil.copytree(source.directory, deployment.directory / "copy")
+    if has_later_pass:
+        run_pass(deployment, backup)
     if has_trigger:
         # In the copy's network, the source's address belongs to the copy's server.
         source.stop_process()
     copy = start_stand_in(deployment, "copy", source.port if has_trigger else None)
     select_source(deployment, copy)
     deployment.start_nodes()
-    holds_within(lambda: deployment.try_commands([("DEL", "key")]), 20)
+    holds_within(lambda: deployment.try_commands([("DEL", "key")]), 5 if has_later_pass else 20)
     assert try_promotion(deployment, backup, "--accept-lost-writes")
     replies = deployment.retry_commands([("EXISTS", "key")])
     check_promise(replies == [1], "the promotion applied a delete of the copy")
 
 
-@pytest.mark.known_bug("0.3/backup-check-3")
-def test_known_bug_node_without_the_recorded_endpoint_acknowledges_deletes(
+def test_copy_from_before_the_last_pass_leaves_the_journal_unchanged(
     deployment: Deployment, has_trigger: bool
 ) -> None:
+    check_copy_at_an_equal_address(deployment, has_trigger, has_later_pass=True)
+
+
+@pytest.mark.known_bug("0.3/backup-check-1")
+def test_known_bug_copy_at_an_equal_address_leaves_the_journal_unchanged(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    check_copy_at_an_equal_address(deployment, has_trigger, has_later_pass=False)
+
+
+def test_node_without_the_recorded_endpoint_acknowledges_deletes_after_a_pass(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    deployment.enable_firewall()
     source, backup = start_stand_in(deployment, "source"), start_stand_in(deployment, "backup")
     select_source(deployment, source)
     deployment.initialize_store(1)
     run_pass(deployment, backup)
-    source.stop_process()
-    source = start_stand_in(deployment, "source", None if has_trigger else source.port)
-    select_source(deployment, source)
+    # Only the tool reaches the recorded address. The nodes have another one of the same server.
+    tunnel_port = deployment.reserve_port()
+    rules = f"""
+        add table ip tunnel
+        add chain ip tunnel output {{ type nat hook output priority 0; }}
+        add rule ip tunnel output tcp dport {tunnel_port} redirect to :{source.port}
+        add chain ip tunnel early {{ type filter hook output priority -300; }}
+    """
+    if has_trigger:
+        rules += f"add rule ip tunnel early meta mark 1 tcp dport {source.port} reject\n"
+    subprocess.run(["nft", "--file", "-"], input=rules, text=True, check=True)
+    select_source(deployment, StandIn(source.process, tunnel_port, source.directory))
     deployment.start_nodes()
     deployment.retry_commands([("SET", "key", "value")])
-    is_acknowledged = holds_within(lambda: deployment.try_commands([("DEL", "key")]), 30)
-    check_promise(is_acknowledged, "no delete is acknowledged")
+    assert (deployment.try_commands([("DEL", "key")]) is None) == has_trigger
+    node_flags = deployment.store_flags
+    select_source(deployment, source)
+    run_pass(deployment, backup)
+    deployment.store_flags = node_flags
+    for _ in range(2):
+        is_acknowledged = holds_within(lambda: deployment.try_commands([("DEL", "key")]), 30)
+        check_promise(is_acknowledged, "no delete is acknowledged")
+        deployment.stop_nodes()
+        deployment.start_nodes()
 
 
-@pytest.mark.known_bug("0.3/backup-check-6")
-def test_known_bug_late_upload_of_a_flushed_script_is_deleted(
-    deployment: Deployment, has_trigger: bool
-) -> None:
+def check_late_script_upload(deployment: Deployment, has_trigger: bool, flag: str) -> None:
     _, backup = start_with_backup(deployment)
     [digest] = deployment.retry_commands([("SCRIPT", "LOAD", "return 'flushed'")])
     run_pass(deployment, backup)
@@ -135,11 +165,23 @@ def test_known_bug_late_upload_of_a_flushed_script_is_deleted(
     if has_trigger:
         # A PUT of the first pass, which had timed out, applies only now.
         send_http(f"{backup.endpoint}/{key}", "PUT", content)
-    run_pass(deployment, backup)
+    assert try_promotion(deployment, backup, flag)
     is_stored = bool(backup.list_backup_keys(digest))
-    assert try_promotion(deployment, backup, "--cutover")
     [[exists]] = deployment.retry_commands([("SCRIPT", "EXISTS", digest)])
     check_promise(not is_stored and not exists, f"{is_stored=}, and SCRIPT EXISTS is {exists}")
+
+
+def test_last_pass_deletes_the_late_upload_of_a_flushed_script(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    check_late_script_upload(deployment, has_trigger, "--cutover")
+
+
+@pytest.mark.known_bug("0.3/backup-check-6")
+def test_known_bug_upload_of_a_flushed_script_after_the_last_pass_is_deleted(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    check_late_script_upload(deployment, has_trigger, "--accept-lost-writes")
 
 
 @pytest.mark.known_bug("0.3/leads-14")
@@ -155,15 +197,37 @@ def test_known_bug_loss_of_the_last_journal_object_is_detected(
     check_delete_holds(deployment, backup, has_trigger)
 
 
+def check_forgotten_backup(
+    deployment: Deployment, has_trigger: bool, survivor: Literal["node", "bucket"] | None
+) -> None:
+    """`survivor` is the part of the source that still exists when the backup returns."""
+    source, backup = start_with_backup(deployment)
+    if has_trigger:
+        backup.stop_process()
+        deployment.run_store_tool("backup", "--forget", deployment.backup_url)
+    deployment.retry_commands([("DEL", "key")])
+    if survivor != "node":
+        deployment.stop_nodes()
+    if has_trigger:
+        backup = start_stand_in(deployment, "backup", backup.port)
+    if has_trigger and survivor == "node":
+        flags = [f"--store={deployment.backup_url}", f"--endpoint={backup.endpoint}"]
+        holds_within(lambda: "forgotten" in deployment.run_tool("verify", *flags).stdout, 30)
+    deployment.stop_nodes()
+    if survivor != "bucket":
+        source.stop_process()
+    check_delete_holds(deployment, backup, has_trigger)
+
+
+@pytest.mark.parametrize("survivor", ["node", "bucket"])
+def test_backup_that_was_forgotten_while_unreachable_is_not_promoted(
+    deployment: Deployment, has_trigger: bool, survivor: Literal["node", "bucket"]
+) -> None:
+    check_forgotten_backup(deployment, has_trigger, survivor)
+
+
 @pytest.mark.known_bug("0.3/backup-check-7")
-def test_known_bug_backup_that_was_forgotten_while_unreachable_is_not_promoted(
+def test_known_bug_forgotten_backup_that_outlives_its_source_is_not_promoted(
     deployment: Deployment, has_trigger: bool
 ) -> None:
-    _, backup = start_with_backup(deployment)
-    backup.stop_process()
-    if has_trigger:
-        deployment.run_store_tool("backup", "--forget", deployment.backup_url)
-        deployment.retry_commands([("DEL", "key")])
-    backup = start_stand_in(deployment, "backup", backup.port)
-    deployment.retry_commands([("DEL", "key")])
-    check_delete_holds(deployment, backup, has_trigger)
+    check_forgotten_backup(deployment, has_trigger, None)

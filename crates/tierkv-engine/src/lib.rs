@@ -59,7 +59,8 @@ mod write;
 
 pub use backpressure::{Backlog, BackpressureToken};
 pub use backup::{
-    BackupConnector, TOOL_UPLOAD_LEASE, find_cluster_record, is_source_store, read_unless_absent,
+    BackupConnector, SourceMarkers, TOOL_UPLOAD_LEASE, UnknownSource, find_cluster_record,
+    is_source_store, read_unless_absent,
 };
 pub use clock::{MAX_CLOCK_LEAD_MS, PeerClock, TimeBounds, TimeSource};
 pub use cold_rows::CLIENT_TIMEOUT_REASON;

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::Serialize;
 
+use crate::checksum::compute_crc64;
 use crate::dropped_prefix::DroppedPrefix;
 use crate::envelope::Envelope;
 use crate::error::FormatError;
@@ -57,11 +58,63 @@ pub struct BackupFence {
     /// A cutover closed it, after a pass that copied the source's last state (Z8).
     #[prost(bool, tag = "3")]
     pub is_lossless: bool,
+    /// The source has forgotten this backup, which lacks its later deletes (Z10). Release 0.3.0 ignores it.
+    #[prost(bool, tag = "4")]
+    pub is_forgotten: bool,
 }
 
 impl BackupFence {
     pub fn for_open_backup(backup_id: u64) -> Self {
         Self { backup_id, ..Self::default() }
+    }
+
+    pub fn for_closed_backup(backup_id: u64, is_forgotten: bool) -> Self {
+        Self { backup_id, is_closed: true, is_lossless: false, is_forgotten }
+    }
+}
+
+/// The name of an object that identifies the source of a backup (Z9). Both buckets have them.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum SourceMarker {
+    /// The source's highest number is at least the backup's.
+    Pass(u64),
+    /// The checksum of an address through which a process has written to the source.
+    Address(u64),
+}
+
+impl SourceMarker {
+    pub fn for_address(address: &str) -> Self {
+        Self::Address(compute_crc64(address.as_bytes()))
+    }
+
+    pub fn get_pass_number(self) -> Option<u64> {
+        match self {
+            Self::Pass(number) => Some(number),
+            Self::Address(_) => None,
+        }
+    }
+
+    pub fn get_prefix(backup_id: u64) -> String {
+        format!("backup/source/{backup_id:016x}/")
+    }
+
+    pub fn get_key(self, backup_id: u64) -> String {
+        let (kind, number) = match self {
+            Self::Pass(number) => ("pass", number),
+            Self::Address(checksum) => ("address", checksum),
+        };
+        format!("{}{kind}-{number:016x}", Self::get_prefix(backup_id))
+    }
+
+    /// `name` follows [`Self::get_prefix`] in a key.
+    pub fn parse_name(name: &str) -> Option<Self> {
+        let (kind, digits) = name.split_once('-')?;
+        let number = u64::from_str_radix(digits, 16).ok()?;
+        match kind {
+            "pass" => Some(Self::Pass(number)),
+            "address" => Some(Self::Address(number)),
+            _ => None,
+        }
     }
 }
 

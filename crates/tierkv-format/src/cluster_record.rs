@@ -35,6 +35,8 @@ pub struct ClusterRecord {
     /// number can have been used twice.
     pub earlier_revisions: Vec<SettingsRevision>,
     pub backup: Option<BackupLocation>,
+    /// Every revision from this one on has the current `backup`. It needs [`Feature::BackupRevision`].
+    pub backup_revision: Option<u64>,
     /// Present while this bucket is a backup, on which no node may run.
     pub source: Option<BackupLocation>,
     /// The sources from before a promotion, and detached backups. Erasure waits until they are forgotten (Z7).
@@ -149,6 +151,8 @@ struct StoredClusterRecord {
     former_stores: Vec<BackupLocation>,
     #[prost(bool, tag = "53")]
     is_retired: bool,
+    #[prost(uint64, optional, tag = "54")]
+    backup_revision: Option<u64>,
 }
 
 impl ClusterRecord {
@@ -179,6 +183,18 @@ impl ClusterRecord {
         }
     }
 
+    /// Makes this changed record the revision that follows `current`.
+    pub fn advance_revision(&mut self, current: &Self) {
+        self.add_earlier_revision(current.get_settings_revision());
+        self.revision += 1;
+        let backup_revision = match self.backup == current.backup {
+            true => current.backup_revision.unwrap_or(current.revision),
+            false => self.revision,
+        };
+        let is_stored = self.backup.is_some() && self.features.contains(Feature::BackupRevision);
+        self.backup_revision = is_stored.then_some(backup_revision);
+    }
+
     /// Returns whether this record is older than `other`, or had other settings at that revision number.
     pub fn lacks_revision(&self, other: &SettingsRevision) -> bool {
         let current = self.get_settings_revision();
@@ -203,6 +219,7 @@ impl ClusterRecord {
             source: self.source.clone(),
             former_stores: self.former_stores.clone(),
             is_retired: self.is_retired,
+            backup_revision: self.backup_revision,
             settings: Some(self.settings.clone())
                 .filter(|settings| *settings != StoredSettings::default()),
         };
@@ -226,6 +243,7 @@ impl ClusterRecord {
                 source: stored.source,
                 former_stores: stored.former_stores,
                 is_retired: stored.is_retired,
+                backup_revision: stored.backup_revision,
                 peer_secret: (stored.peer_secret.map(TryInto::try_into).transpose())
                     .map_err(|_| FormatError::Malformed(CLUSTER_RECORD.name))?,
                 features,

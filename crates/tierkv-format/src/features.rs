@@ -37,6 +37,8 @@ pub enum Feature {
     Backup = 13,
     /// The manifest can name a term, in which a replica answers reads.
     ReplicaReads = 16,
+    /// The cluster record has the revision in which its backup's location last changed.
+    BackupRevision = 17,
     /// The manifest counts restores, and a barrier has the earliest expiry time of later ingests.
     RestoreHistory = 18,
     /// The name of a stored script can end with the generation in which it was loaded.
@@ -66,6 +68,7 @@ impl Feature {
         Self::RestoreHistory,
         Self::ReplicaReads,
         Self::Backup,
+        Self::BackupRevision,
     ];
     /// The features that this release reads, but that only tests enable.
     pub const UNSTABLE: &[Self] = &[];

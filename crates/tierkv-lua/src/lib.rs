@@ -36,6 +36,11 @@ pub fn parse_digest(text: &[u8]) -> Option<ScriptDigest> {
     digest.iter().all(u8::is_ascii_hexdigit).then(|| digest.map(|digit| digit.to_ascii_lowercase()))
 }
 
+/// Returns the end of the names of the scripts that are loaded while the generation object has `etag`.
+pub fn get_generation_suffix(etag: &[u8]) -> String {
+    format!("-{}", compute_digest(etag).escape_ascii())
+}
+
 /// Returns the digest in the name of a stored script, which is `DIGEST` or `DIGEST-GENERATION`.
 pub fn parse_script_name(name: &str) -> Option<ScriptDigest> {
     let parse =

@@ -134,7 +134,8 @@ impl Admin {
         backup
             .verify_copies(&verified, |count| report_progress("Verifying the rest", count))
             .await?;
-        let fence = BackupFence { backup_id: backup.id, is_closed: true, is_lossless: true };
+        let fence =
+            BackupFence { is_lossless: true, ..BackupFence::for_closed_backup(backup.id, false) };
         retry_step(|| replace_object(&copy.store, FENCE_KEY, &fence, |stored| *stored == fence))
             .await
     }

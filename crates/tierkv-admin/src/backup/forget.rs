@@ -1,13 +1,20 @@
 //! Removes a backup, or a former store, from the cluster record (Z10).
 
+use std::time::Duration;
+
 use anyhow::{Result, bail, ensure};
-use tierkv_engine::{BackupConnector, find_cluster_record, is_source_store, update_cluster_record};
+use tierkv_engine::{
+    BackupConnector, UnknownSource, find_cluster_record, is_source_store, update_cluster_record,
+};
 use tierkv_format::ClusterRecord;
 use tierkv_format::backup::BackupLocation;
 use tierkv_store::{Store, StoreError};
 
 use super::objects::{delete_journal, has_namespaces, retry_step};
 use crate::Admin;
+
+/// A promotion usually follows the loss of the source, so it waits only this long for its record.
+const SOURCE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What the configuration of a bucket, or an operator, says about the destruction of a copy in it.
 #[derive(Clone, Debug)]
@@ -46,8 +53,8 @@ enum CopyState {
     UsedBySource {
         source_url: String,
     },
-    /// It has namespaces, and its source does not answer.
-    UnknownSource(StoreError),
+    /// It has namespaces, and this bucket may be its source or a copy.
+    UnknownSource(UnknownSource),
 }
 
 impl Admin {
@@ -57,18 +64,30 @@ impl Admin {
         backup.iter().chain(former_stores).find(|location| location.url == url)
     }
 
+    /// Returns whether the source of this backup has forgotten it, or `None` if its record is unreadable.
+    pub async fn is_forgotten_by_source(&self, connector: &dyn BackupConnector) -> Option<bool> {
+        let source = self.cluster_record.source.as_ref()?;
+        let read_record =
+            async { find_cluster_record(&connector.connect_store(&self.env, source).await?).await };
+        let record = tokio::time::timeout(SOURCE_TIMEOUT, read_record).await.ok()?.ok()??;
+        // Without a recorded endpoint, the source's URL can name this backup.
+        (record.is_same_cluster(&self.cluster_record) && record.source.is_none())
+            .then(|| record.backup.is_none_or(|backup| backup.id != source.id))
+    }
+
     fn has_backup(&self, id: u64) -> bool {
         self.cluster_record.backup.as_ref().is_some_and(|backup| backup.id == id)
     }
 
-    /// Returns the state of the backup that has `source` in its record, unless this bucket is that source
+    /// Returns the state of the backup in `store`, which has `source` in its record, unless this bucket is that source
     /// or the cluster has left it.
     async fn find_foreign_state(
         &self,
         connector: &dyn BackupConnector,
+        store: &Store,
         source: &BackupLocation,
-    ) -> Result<Option<CopyState>, StoreError> {
-        if is_source_store(&self.env, &self.store, connector, source).await? {
+    ) -> Result<Option<CopyState>, UnknownSource> {
+        if is_source_store(&self.env, &self.store, store, connector, source).await? {
             return Ok(None);
         }
         let record =
@@ -89,7 +108,7 @@ impl Admin {
         let mut is_own_backup = self.has_backup(location.id);
         if let Some(source) = source {
             is_own_backup &= source.id == location.id;
-            match self.find_foreign_state(connector, source).await {
+            match self.find_foreign_state(connector, store, source).await {
                 Ok(None) => {}
                 Ok(Some(state)) if source.id == location.id => return Ok(state),
                 Err(error) if has_data => return Ok(CopyState::UnknownSource(error)),

@@ -11,7 +11,7 @@ use tierkv_store::{ListedName, Priority, Store, StoreError};
 
 use super::BackupEnded;
 use super::objects::{StoredObject, list_journal, read_object, read_stored_object, retry_step};
-use super::promotion::LaterChanges;
+use super::promotion::{FORGOTTEN_ERROR, LaterChanges};
 use super::scripts::verify_scripts;
 use crate::Admin;
 
@@ -186,6 +186,7 @@ impl Admin {
             fence.is_some_and(|fence| fence.backup_id == source.id),
             "{FENCE_KEY} is missing or corrupt; {advice}"
         );
+        ensure!(fence.is_some_and(|fence| !fence.is_forgotten), FORGOTTEN_ERROR);
         verify_scripts(&self.store, "restart `tierkv backup` to replace it").await?;
         self.verify_journal().await
     }

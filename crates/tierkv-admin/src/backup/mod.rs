@@ -15,6 +15,7 @@ mod scripts;
 mod upload_lease;
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
@@ -30,7 +31,7 @@ use objects::{delete_objects, list_journal, read_object, replace_object};
 pub use promotion::{PromotionOptions, PromotionSummary};
 pub use registration::BackupSource;
 pub use repair::BackupRepairSummary;
-use tierkv_engine::{ClusterSettings, LogReader};
+use tierkv_engine::{ClusterSettings, LogReader, SourceMarkers, UnknownSource};
 use tierkv_format::backup::{
     BackupFence, BackupProgress, FENCE_KEY, NamespaceProgress, PROGRESS_KEY,
 };
@@ -53,6 +54,8 @@ const LISTED_NAMESPACE_COUNT: usize = 4;
 const MAX_COPIED_BYTES: u64 = 1 << 30;
 /// A node of a large cluster reads the cluster record less often than once a minute.
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(120);
+/// A long pass renews the source's markers this often, also because it may wait for a node that waits for them.
+const MARKER_INTERVAL: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// A namespace fails after this many attempts in a row that copied nothing new.
 const MAX_ATTEMPT_COUNT: u32 = 5;
@@ -65,6 +68,14 @@ pub struct BackupEnded(String);
 impl BackupEnded {
     fn for_promotion() -> Self {
         Self("the backup was promoted or destroyed".into())
+    }
+
+    fn for_outdated_source() -> Self {
+        Self(format!(
+            "{}; promote the backup, or run `tierkv backup --forget`. Only if the cluster has moved \
+             here with every write, add --accept-new-endpoint",
+            UnknownSource::Outdated
+        ))
     }
 }
 
@@ -150,7 +161,11 @@ impl Backup {
         let PassStart { start_ms, journal_keys, record, mut problems } =
             retry_step(|| self.start_pass()).await?;
         let settings = ClusterSettings::default().apply_stored(&record.settings);
-        let namespaces = self.copy_namespaces(report_progress).await?;
+        let namespaces = tokio::select! {
+            biased;
+            namespaces = self.copy_namespaces(report_progress) => namespaces?,
+            never = self.renew_markers() => match never {},
+        };
         let progress = BackupProgress { backup_id: self.id, start_ms, is_continuous, namespaces };
         problems.extend(self.finish_pass(progress, &journal_keys).await?);
         Ok(PassSummary {
@@ -168,10 +183,31 @@ impl Backup {
         let journal_keys = list_journal(store).await?;
         let script_keys = scripts::list_scripts(store).await?;
         self.check_fence().await?;
+        self.read_markers().await?;
         let record = self.source.copy_record(&self.copy.store, self.id).await?;
-        self.registered_revision.get_or_init(|| record.revision);
+        self.registered_revision.get_or_init(|| record.backup_revision.unwrap_or(record.revision));
         let problems = self.copy_scripts(&script_keys).await?;
         Ok(PassStart { start_ms, journal_keys, record, problems })
+    }
+
+    /// Fails if the source is an outdated copy (Z9).
+    async fn read_markers(&self) -> Result<SourceMarkers<'_>> {
+        let markers =
+            SourceMarkers::read_markers(&self.source.store, &self.copy.store, self.id).await?;
+        ensure!(!markers.is_own_store_outdated(), BackupEnded::for_outdated_source());
+        Ok(markers)
+    }
+
+    async fn record_pass(&self) -> Result<()> {
+        Ok(self.read_markers().await?.record_pass().await?)
+    }
+
+    async fn renew_markers(&self) -> Infallible {
+        loop {
+            sleep(MARKER_INTERVAL).await;
+            // The end of the pass repeats this, and reports the error.
+            let _ = self.record_pass().await;
+        }
     }
 
     async fn check_fence(&self) -> Result<()> {
@@ -277,6 +313,7 @@ impl Backup {
         let journal =
             JournalComparison::read_objects(store, self.id, journal_keys, &copies).await?;
         retry_step(|| delete_objects(store, journal.copied_keys.clone())).await?;
+        retry_step(|| self.record_pass()).await?;
         journal.ensure_copied()?;
         // An unreadable object may hold erased rows.
         if !journal.unreadable_keys.is_empty() {

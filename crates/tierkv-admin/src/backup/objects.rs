@@ -112,8 +112,10 @@ pub(super) async fn replace_object<T: BackupObject>(
 ) -> Result<()> {
     for _ in 0..MAX_ATTEMPT_COUNT {
         let condition = read_condition(store, key).await?;
-        match read_object(store, key).await {
-            Ok(Some(stored)) if is_final(&stored) => return Ok(()),
+        match read_stored_object(store, key).await {
+            Ok(StoredObject::Intact(stored)) if is_final(&stored) => return Ok(()),
+            // The 404 may hide a final value.
+            Ok(StoredObject::NotFound) if matches!(condition, Condition::IfMatch(_)) => {}
             Err(error) if error.is::<StoreError>() => return Err(error),
             _ => drop(store.put_once(key, value.to_bytes(), condition).await),
         }

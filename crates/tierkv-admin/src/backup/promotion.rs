@@ -32,11 +32,15 @@ const MAX_LOGGED_JOURNAL_BYTES: u64 = 64 << 20;
 const MAX_LOG_BYTES: usize = 32 << 20;
 /// A paused backup may still upload objects of later epochs of the source, which must count as orphans.
 const EPOCH_STEP: u64 = 1 << 12;
+pub(super) const FORGOTTEN_ERROR: &str = "the cluster has forgotten this backup, which lacks all its later deletes \
+    and erasures; to promote it anyway, add --accept-lost-deletes and repeat them";
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct PromotionOptions {
-    /// A gap in the journal raises its namespace's ledger floor instead of failing.
+    /// A gap in the journal, or a forgotten backup, raises the ledger floor instead of failing.
     pub accepts_lost_deletes: bool,
+    /// The result of [`Admin::is_forgotten_by_source`].
+    pub is_forgotten: bool,
     /// The copies may name missing objects.
     pub accepts_damage: bool,
     /// Treats a journal of any size as a large one. Only tests set it.
@@ -54,6 +58,8 @@ pub struct PromotionSummary {
 #[derive(Default)]
 pub(super) struct LaterChanges {
     chain: SectionChain,
+    /// The journal has a gap, or its source has forgotten the backup.
+    lacks_deletes: bool,
     last_version: Version,
     clock_ms: u64,
     clearing_version: Option<Version>,
@@ -142,6 +148,7 @@ impl Admin {
             let former_stores = self.cluster_record.former_stores.clone();
             return Ok(PromotionSummary { copied_before_ms: None, former_stores });
         };
+        ensure!(!options.is_forgotten || options.accepts_lost_deletes, FORGOTTEN_ERROR);
         let count = self.cluster_record.namespace_count;
         let check = |namespace| {
             retry_step(move || async move {
@@ -161,9 +168,13 @@ impl Admin {
         if !options.accepts_lost_deletes {
             self.verify_journal().await?;
         }
-        let fence = BackupFence { backup_id: source.id, is_closed: true, is_lossless: false };
-        retry_step(|| replace_object(&self.store, FENCE_KEY, &fence, |stored| stored.is_closed))
-            .await?;
+        if self.should_write_runs(retry_step(|| self.count_journal_bytes()).await?, options) {
+            let result = self.store.read_validated_time_ms().await;
+            result.context("a journal of this size needs a correct clock on this machine")?;
+        }
+        let is_forgotten = retry_step(|| self.close_fence(source.id, options.is_forgotten)).await?;
+        ensure!(!is_forgotten || options.accepts_lost_deletes, FORGOTTEN_ERROR);
+        let options = PromotionOptions { is_forgotten, ..options };
         retry_step(|| self.apply_journal(source.id, options, &report_progress)).await?;
 
         let progress = read_object::<BackupProgress>(&self.store, PROGRESS_KEY).await;
@@ -177,6 +188,26 @@ impl Admin {
             former_stores: retry_step(finish).await?.former_stores,
             copied_before_ms: progress.ok().flatten().map(|progress| progress.start_ms),
         })
+    }
+
+    async fn count_journal_bytes(&self) -> Result<u64> {
+        let entries = self.store.list_all(JOURNAL_PREFIX, Priority::Compaction).await?;
+        Ok(entries.iter().map(|entry| entry.length).sum())
+    }
+
+    fn should_write_runs(&self, journal_bytes: u64, options: PromotionOptions) -> bool {
+        self.has_ledger_key()
+            && (journal_bytes > MAX_LOGGED_JOURNAL_BYTES || options.always_writes_runs)
+    }
+
+    /// Returns whether the closed fence marks the backup as forgotten (Z10).
+    async fn close_fence(&self, backup_id: u64, is_forgotten: bool) -> Result<bool> {
+        let fence = BackupFence::for_closed_backup(backup_id, is_forgotten);
+        let is_final =
+            |stored: &BackupFence| stored.is_closed && (stored.is_forgotten || !is_forgotten);
+        replace_object(&self.store, FENCE_KEY, &fence, is_final).await?;
+        let stored = read_object::<BackupFence>(&self.store, FENCE_KEY).await?;
+        Ok(stored.with_context(|| format!("{FENCE_KEY} is unreadable"))?.is_forgotten)
     }
 
     /// Returns the manifests once no pass can replace them, or `None` if both are promoted.
@@ -221,17 +252,17 @@ impl Admin {
         copies.retain(|(_, head, _)| head.copy.is_some());
         let mut keys = list_journal(&self.store).await?;
         keys.retain(|_| !is_bug_planted("promotion_ignores_journal"));
-        let entries = self.store.list_all(JOURNAL_PREFIX, Priority::Compaction).await?;
-        let journal_bytes: u64 = entries.iter().map(|entry| entry.length).sum();
+        let journal_bytes = self.count_journal_bytes().await?;
         let group_count = journal_bytes / MAX_JOURNAL_BYTES + 1;
-        let writes_runs = self.has_ledger_key()
-            && (journal_bytes > MAX_LOGGED_JOURNAL_BYTES || options.always_writes_runs);
+        let writes_runs = self.should_write_runs(journal_bytes, options);
         let mut done_count = usize::from(count) - copies.len();
         for group in copies.chunks(copies.len().div_ceil(group_count as usize).max(1)) {
-            let changes = self.read_journal(backup_id, &keys, group).await?;
-            for ((namespace, head, _), changes) in group.iter().zip(&changes) {
+            let mut changes = self.read_journal(backup_id, &keys, group).await?;
+            for ((namespace, head, _), changes) in group.iter().zip(&mut changes) {
+                changes.lacks_deletes =
+                    options.is_forgotten || !changes.chain.list_gaps(head).is_empty();
                 // Another promotion deletes the journal once it has finished all namespaces.
-                if !options.accepts_lost_deletes && !changes.chain.list_gaps(head).is_empty() {
+                if !options.accepts_lost_deletes && changes.lacks_deletes {
                     bail!("{}", create_gap_error(*namespace));
                 }
             }
@@ -298,7 +329,7 @@ impl Admin {
             migrations.apply_to_ledger(ledger);
         }
         // As after a repair that loses data, no earlier source or receipt counts.
-        if !changes.chain.list_gaps(copy).is_empty() {
+        if changes.lacks_deletes {
             manifest.ledger.iter_mut().for_each(|ledger| ledger.floor_ms = None);
             (manifest.erased_before_ms, manifest.erasure_progress) = (0, None);
         }

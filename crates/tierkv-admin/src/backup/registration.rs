@@ -2,7 +2,8 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use tierkv_engine::{
-    BackupConnector, EngineError, is_source_store, read_cluster_record, update_cluster_record,
+    BackupConnector, EngineError, SourceMarkers, UnknownSource, is_source_store,
+    read_cluster_record, update_cluster_record,
 };
 use tierkv_format::backup::{BackupFence, BackupLocation, FENCE_KEY};
 use tierkv_format::{ClusterRecord, Feature};
@@ -25,7 +26,13 @@ pub struct BackupSource<'a> {
 
 /// Returns the record that the backup of `record` has. `source` is the location of `record`.
 fn create_copy_record(record: &ClusterRecord, source: BackupLocation) -> ClusterRecord {
-    ClusterRecord { backup: None, source: Some(source), is_retired: false, ..record.clone() }
+    ClusterRecord {
+        backup: None,
+        backup_revision: None,
+        source: Some(source),
+        is_retired: false,
+        ..record.clone()
+    }
 }
 
 impl Admin {
@@ -119,7 +126,8 @@ impl Admin {
                 BackupEnded(format!("{url} holds a backup that was forgotten; destroy it first"))
             );
             let fence = BackupFence::for_open_backup(id);
-            replace_object(store, FENCE_KEY, &fence, |stored| stored.backup_id == id).await?;
+            let is_final = |stored: &BackupFence| stored.backup_id == id && !stored.is_forgotten;
+            replace_object(store, FENCE_KEY, &fence, is_final).await?;
         }
         Ok(copy)
     }
@@ -160,7 +168,7 @@ impl Admin {
         let store = connector.connect_store(&self.env, backup).await?;
         let source = recover_record(&store).await?.source.filter(|source| source.id == backup.id);
         let source = source.ok_or_else(BackupEnded::for_promotion)?;
-        if is_source_store(&self.env, &self.store, connector, &source).await? {
+        if is_source_store(&self.env, &self.store, &store, connector, &source).await? {
             retry_step(|| self.copy_record(&store, backup.id)).await?;
         }
         Ok(())
@@ -178,7 +186,7 @@ impl Admin {
         let source_url = &recorded.url;
         let server = recorded.endpoint.iter().map(|endpoint| format!(" at {endpoint}"));
         let server = String::from_iter(server);
-        match is_source_store(&self.env, &self.store, source.connector, recorded).await {
+        match is_source_store(&self.env, &self.store, store, source.connector, recorded).await {
             Ok(true) => {}
             Ok(false) if self.cluster_record.backup.is_some() => bail!(BackupEnded(format!(
                 "{url} is the backup of {source_url}{server}, and --store is a copy of that; run \
@@ -187,7 +195,14 @@ impl Admin {
             Ok(false) => bail!(BackupEnded(format!(
                 "{url} holds a backup of {source_url}{server}; choose an empty location"
             ))),
+            Err(UnknownSource::Outdated) if source.accepts_new_endpoint => {
+                SourceMarkers::read_markers(&self.store, store, recorded.id)
+                    .await?
+                    .record_pass()
+                    .await?;
+            }
             Err(_) if source.accepts_new_endpoint => {}
+            Err(UnknownSource::Outdated) => bail!(BackupEnded::for_outdated_source()),
             Err(error) => bail!(BackupEnded(format!(
                 "cannot check that --store is the backup's source, {source_url}{server}; if only the \
                  server's address has changed, add --accept-new-endpoint: {error}"

@@ -6,8 +6,8 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use tierkv_engine::read_unless_absent;
 use tierkv_format::id::{SCRIPT_GENERATION_KEY, SCRIPT_PREFIX};
-use tierkv_lua::{compute_digest, parse_script_name};
-use tierkv_store::{Download, ListedName, Priority, Store};
+use tierkv_lua::{compute_digest, get_generation_suffix, parse_script_name};
+use tierkv_store::{Download, ListedName, Object, Priority, Store};
 
 use super::Backup;
 use super::objects::{delete_objects, read_condition, store_object};
@@ -20,9 +20,9 @@ pub(super) async fn list_scripts(store: &Store) -> Result<BTreeSet<String>> {
     Ok(store.list_confirmed(SCRIPT_PREFIX, Priority::Compaction, parse_name).await?)
 }
 
-async fn read_generation(store: &Store) -> Result<Option<Bytes>> {
+async fn read_generation(store: &Store) -> Result<Option<Object>> {
     match read_unless_absent(store, SCRIPT_GENERATION_KEY, |_| true).await? {
-        Download::Intact(object) | Download::Invalid(object) => Ok(Some(object.bytes)),
+        Download::Intact(object) | Download::Invalid(object) => Ok(Some(object)),
         Download::NotFound => Ok(None),
     }
 }
@@ -91,12 +91,15 @@ impl Backup {
             }
             proven_keys.insert(key);
         }
-        // Only `SCRIPT FLUSH` deletes scripts. Without one, the source has lost them.
-        if let Some(generation) = generation
-            && read_generation(copy).await?.as_ref() != Some(&generation)
-        {
-            delete_objects(copy, listed_keys - &keys).await?;
-            store_object(copy, SCRIPT_GENERATION_KEY, generation).await?;
+        // Only `SCRIPT FLUSH` deletes scripts. The source has lost those that were loaded since the last one.
+        if let Some(generation) = generation {
+            // An upload can apply late, so each pass looks for flushed scripts.
+            let suffix = get_generation_suffix(generation.etag.as_bytes());
+            let flushed_keys = listed_keys.difference(&keys).filter(|key| !key.ends_with(&suffix));
+            delete_objects(copy, Vec::from_iter(flushed_keys.cloned())).await?;
+            if read_generation(copy).await?.is_none_or(|stored| stored.bytes != generation.bytes) {
+                store_object(copy, SCRIPT_GENERATION_KEY, generation.bytes).await?;
+            }
         }
         if !unreadable_keys.is_empty() {
             unreadable_keys = &unreadable_keys & &list_scripts(source).await?;

@@ -23,8 +23,9 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::journal::{Changes, JournalEntry, JournalQueues, JournalWait, QueueId};
+use super::markers::SourceMarkers;
 use super::settings::add_erase_settings;
-use super::source::{BackupConnector, find_cluster_record, is_source_store};
+use super::source::{BackupConnector, UnknownSource, find_cluster_record, is_source_store};
 use crate::backoff::Backoff;
 use crate::engine::Engine;
 use crate::error::EngineError;
@@ -61,9 +62,11 @@ enum LinkError {
     )]
     Foreign(String),
     #[error(
-        "cannot reach the backup's source at its recorded endpoint; see `tierkv backup --accept-new-endpoint`: {0}"
+        "cannot check that this bucket is the backup's source; the next pass of `tierkv backup` confirms its endpoint: {0}"
     )]
     UnknownSource(StoreError),
+    #[error("{}; run `tierkv backup --forget` on it", UnknownSource::Outdated)]
+    Outdated,
 }
 
 /// An encoded [`Journal`], and the last batch of each of its sections.
@@ -213,7 +216,8 @@ impl BackupLink {
         let store = self.retry_until_done(CONNECT_TIMEOUT, |_| self.connect()).await;
         self.queues.lock().record_upload(&[]);
         self.is_connected.send_replace(true);
-        futures::future::join(self.run_uploads(&store), self.poll_progress(&store)).await;
+        let checks = self.check_markers_after_passes(&store);
+        futures::future::join3(self.run_uploads(&store), self.poll_progress(&store), checks).await;
     }
 
     async fn connect(&self) -> Result<Store, LinkError> {
@@ -229,12 +233,22 @@ impl BackupLink {
         // The fence has the backup's ID, under which the source's URL never changes.
         let source = record.source.clone().filter(|source| source.id == self.location.id);
         let source = source.ok_or(LinkError::Closed)?;
-        let is_source = is_source_store(&self.env, &self.source_store, connector, &source).await;
-        let is_source = is_source.map_err(LinkError::UnknownSource)?;
-        self.is_foreign.store(!is_source, Relaxed);
-        if !is_source {
-            return Err(LinkError::Foreign(source.url));
-        }
+        let result = match is_source_store(
+            &self.env,
+            &self.source_store,
+            &store,
+            connector,
+            &source,
+        )
+        .await
+        {
+            Ok(true) => Ok(()),
+            Ok(false) => Err(LinkError::Foreign(source.url)),
+            Err(UnknownSource::Outdated) => Err(LinkError::Outdated),
+            Err(UnknownSource::Store(error)) => return Err(LinkError::UnknownSource(error)),
+        };
+        self.is_foreign.store(result.is_err(), Relaxed);
+        result?;
         let own_record = self.own_record.lock();
         // After a promotion, no entry under this node's key could be found (Z12).
         if record.ledger_key_fingerprint != own_record.ledger_key_fingerprint {
@@ -317,6 +331,9 @@ impl BackupLink {
         bytes: Bytes,
         is_retry: bool,
     ) -> Result<(), LinkError> {
+        if self.is_foreign() {
+            return Err(LinkError::Outdated);
+        }
         // A promoted or destroyed backup must get no further rows.
         if is_retry {
             self.check_fence(store).await?;
@@ -404,6 +421,22 @@ impl BackupLink {
             stored_batches.extend(batches);
             stored_batches.retain(|id, _| self.queues.lock().has_queue(*id));
             sleep_until(next_time).await;
+        }
+    }
+
+    /// A copy that connected before the source's next pass is outdated from that pass on.
+    async fn check_markers_after_passes(&self, store: &Store) {
+        let mut checked_start_ms = None;
+        loop {
+            sleep(POLL_INTERVAL).await;
+            let start_ms = self.progress.lock().as_ref().map(|progress| progress.start_ms);
+            if (start_ms != checked_start_ms || self.is_foreign())
+                && let Ok(markers) =
+                    SourceMarkers::read_markers(&self.source_store, store, self.location.id).await
+            {
+                self.is_foreign.store(markers.is_own_store_outdated(), Relaxed);
+                checked_start_ms = start_ms;
+            }
         }
     }
 

@@ -1,8 +1,10 @@
 //! The source's side of a backup: its deletes and its erasure wait for the second bucket (Z1, Z4, Z5, Z7).
 
+mod forgotten;
 mod journal;
 mod late_uploads;
 mod link;
+mod markers;
 mod reader;
 mod settings;
 mod source;
@@ -12,10 +14,16 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
+use forgotten::FormerStore;
 pub(crate) use journal::{JournalEntry, JournalWait};
 pub use late_uploads::TOOL_UPLOAD_LEASE;
 pub(crate) use link::BackupLink;
-pub use source::{BackupConnector, find_cluster_record, is_source_store, read_unless_absent};
+pub use markers::SourceMarkers;
+pub use source::{
+    BackupConnector, UnknownSource, find_cluster_record, is_source_store, read_unless_absent,
+};
+use tierkv_format::backup::BackupLocation;
+use tierkv_format::ledger::LedgerInfo;
 use tierkv_format::{ClusterRecord, Manifest};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_runtime::{Task, TaskClass};
@@ -32,8 +40,10 @@ use crate::settings::ClusterSettings;
 struct Copies {
     revision: u64,
     link: Option<(Arc<BackupLink>, Task<()>)>,
-    former_store_count: usize,
-    /// When `former_store_count` last fell.
+    former_stores: Vec<BackupLocation>,
+    /// One for each of `former_stores`, which closes its fence.
+    fence_tasks: Vec<Task<()>>,
+    /// When `former_stores` last became shorter.
     forget_time: Option<Instant>,
 }
 
@@ -55,25 +65,48 @@ impl BackupState {
     }
 
     pub fn get_former_store_count(&self) -> usize {
-        self.copies.borrow().former_store_count
+        self.copies.borrow().former_stores.len()
     }
 }
 
-/// The backup for which a namespace has journaled every delete since its published batches, or 0.
+/// What the owner of a namespace has journaled.
 #[derive(Default)]
-pub(crate) struct JournaledBackup(AtomicU64);
+pub(crate) struct JournaledBackup {
+    /// The backup that has every delete since the published batches, or 0.
+    backup_id: AtomicU64,
+    /// The backup has every migration whose start was acknowledged.
+    has_open_migrations: AtomicBool,
+}
 
 impl JournaledBackup {
     pub fn new(manifest: &Manifest) -> Self {
-        Self(manifest.backup_id.into())
+        Self { backup_id: manifest.backup_id.into(), ..Self::default() }
+    }
+
+    pub fn has_open_migrations(&self) -> bool {
+        self.has_open_migrations.load(SeqCst)
+    }
+
+    pub fn record_open_migrations(&self) {
+        self.has_open_migrations.store(true, SeqCst);
     }
 
     pub fn update_proposal(&self, proposal: &mut Manifest) {
-        proposal.backup_id = self.0.load(SeqCst);
+        proposal.backup_id = self.backup_id.load(SeqCst);
     }
 }
 
 impl Engine {
+    fn start_fence_task(&self, location: &BackupLocation) -> Option<Task<()>> {
+        let former_store = FormerStore {
+            env: self.env.clone(),
+            own_store: self.store.clone(),
+            connector: self.config.backup_connector.clone()?,
+            location: location.clone(),
+        };
+        Some(self.env.spawn(TaskClass::Control, former_store.close_fence()))
+    }
+
     /// Call it before the revision of `record` can be published (B5).
     pub(crate) fn adopt_backup(&self, record: &ClusterRecord) {
         self.backup.copies.send_if_modified(|copies| {
@@ -81,10 +114,14 @@ impl Engine {
                 return false;
             }
             copies.revision = record.revision;
-            if record.former_stores.len() < copies.former_store_count {
+            if record.former_stores.len() < copies.former_stores.len() {
                 copies.forget_time = Some(Instant::now());
             }
-            copies.former_store_count = record.former_stores.len();
+            if copies.former_stores != record.former_stores {
+                copies.former_stores.clone_from(&record.former_stores);
+                let start_task = |location| self.start_fence_task(location);
+                copies.fence_tasks = record.former_stores.iter().filter_map(start_task).collect();
+            }
             if copies.link.as_ref().map(|(link, _)| &link.location) == record.backup.as_ref() {
                 copies.link.iter().for_each(|(link, _)| link.adopt_record(record));
                 return false;
@@ -116,9 +153,10 @@ impl Namespace {
                     if !is_bug_planted("backup_starts_before_queued_deletes") {
                         self.wait_for_queued_writes().await?;
                     }
-                    self.journaled_backup.0.store(backup_id, SeqCst);
+                    self.journaled_backup.backup_id.store(backup_id, SeqCst);
                     self.publish_barrier().await?;
                 }
+                self.journal_inherited_migrations().await;
                 std::future::pending::<Result<(), EngineError>>().await
             };
             tokio::select! {
@@ -126,6 +164,18 @@ impl Namespace {
                 _ = copies.changed() => {}
                 _ = announce => return,
             }
+        }
+    }
+
+    /// A former owner of release 0.3.0 has not journaled the migrations that it opened.
+    async fn journal_inherited_migrations(&self) {
+        let is_open = |ledger: &LedgerInfo| !ledger.open_migrations.is_empty();
+        while !self.journaled_backup.has_open_migrations()
+            && self.get_published().ledger.as_ref().is_some_and(is_open)
+            && !is_bug_planted("inherited_migration_ignores_journal")
+            && self.journal_migrations().await.is_err()
+        {
+            self.sleep_until_backup_check().await;
         }
     }
 

@@ -11,6 +11,19 @@ use tierkv_store::{
     Backend, Download, ListedName, Object, Priority, Store, StoreConfig, StoreError,
 };
 
+use super::markers::SourceMarkers;
+
+/// The reason why a bucket may be the source of a backup, or a copy of it.
+#[derive(Debug, thiserror::Error)]
+pub enum UnknownSource {
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(
+        "this bucket lacks the backup's last pass, so it is a copy of the source, or was restored from one"
+    )]
+    Outdated,
+}
+
 /// Opens the other buckets that a process's cluster record or its backup names.
 #[async_trait::async_trait]
 pub trait BackupConnector: Send + Sync + std::fmt::Debug {
@@ -62,29 +75,48 @@ pub async fn find_cluster_record(store: &Store) -> Result<Option<ClusterRecord>,
     Ok(None)
 }
 
-/// Returns whether `own_store`, the store of `connector`, is the bucket at `source`. Two endpoints
-/// can name one server, so only an object that appears at both shows that.
+/// Returns whether `own_store`, the store of `connector`, is the bucket at `source`, which is in the
+/// record of `backup_store`.
 pub async fn is_source_store(
     env: &Env,
     own_store: &Store,
+    backup_store: &Store,
     connector: &dyn BackupConnector,
     source: &BackupLocation,
+) -> Result<bool, UnknownSource> {
+    if connector.get_own_url() != source.url {
+        return Ok(false);
+    }
+    let markers = SourceMarkers::read_markers(own_store, backup_store, source.id).await?;
+    let mut result = Ok(true);
+    if source.endpoint.is_some() && !markers.is_address_confirmed() {
+        let source_store = connector.connect_store(env, source).await?;
+        if source_store.get_location() != own_store.get_location() {
+            markers.request_confirmation().await?;
+            result = is_same_store(env, own_store, &source_store).await;
+        }
+    }
+    // One address can name different servers in two networks.
+    if markers.is_own_store_outdated() && !matches!(result, Ok(false)) {
+        return Err(UnknownSource::Outdated);
+    }
+    Ok(result?)
+}
+
+/// Two endpoints can name one server, so only an object that appears at both shows that.
+async fn is_same_store(
+    env: &Env,
+    own_store: &Store,
+    source_store: &Store,
 ) -> Result<bool, StoreError> {
-    if connector.get_own_url() != source.url || source.endpoint.is_none() {
-        return Ok(connector.get_own_url() == source.url);
-    }
-    let source_store = connector.connect_store(env, source).await?;
-    if source_store.get_location() == own_store.get_location() {
-        return Ok(true);
-    }
     // An endpoint that does not answer must not leave one probe object for each attempt.
-    if find_cluster_record(&source_store).await?.is_none() {
+    if find_cluster_record(source_store).await?.is_none() {
         return Ok(false);
     }
     let key = format!("probe/source-{:016x}", env.next_u64());
     let probe = async {
         own_store.create(&key, Bytes::from_static(b"probe"), Priority::Commit).await?;
-        Ok(read_unless_absent(&source_store, &key, |_| true).await? != Download::NotFound)
+        Ok(read_unless_absent(source_store, &key, |_| true).await? != Download::NotFound)
     };
     let result = probe.await;
     // The object has no data, so a failed deletion is harmless.

@@ -64,8 +64,11 @@ impl Namespace {
             self.remove_complete_migration(run_id).await?;
         }
         self.remove_fenced_migrations(may_have_missed_deletions).await?;
-        // Until the backup has the end of `run_id`, it has the run as open, which refuses every source.
-        self.journal_migrations().await.or_else(|error| run_id.map(drop).ok_or(error))?;
+        // A backup that has `run_id` as open refuses every source until it has the end.
+        let result = self.journal_migrations().await;
+        if run_id.is_none() || !self.journaled_backup.has_open_migrations() {
+            result?;
+        }
         Ok(self.get_earliest_source_time())
     }
 

@@ -73,8 +73,7 @@ pub async fn update_cluster_record(
         if copy.as_ref() != Some(current) {
             drop(store.put_once(CLUSTER_RECORD_COPY_KEY, current.to_bytes(), copy_condition).await);
         } else if original.as_ref() != Some(&changed) {
-            changed.add_earlier_revision(current.get_settings_revision());
-            changed.revision += 1;
+            changed.advance_revision(current);
             drop(store.put_once(CLUSTER_RECORD_KEY, changed.to_bytes(), condition).await);
         } else {
             return Ok(changed);

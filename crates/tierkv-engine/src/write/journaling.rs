@@ -57,6 +57,7 @@ impl Namespace {
     /// Returns once the backup has the published migrations and their floor, if there is one.
     pub(crate) async fn journal_migrations(&self) -> Result<(), EngineError> {
         if is_bug_planted("migration_ignores_journal") {
+            self.journaled_backup.record_open_migrations();
             return Ok(());
         }
         self.journal_published_change(
@@ -69,7 +70,9 @@ impl Namespace {
                 JournalEntry { batch, migrations, ..JournalEntry::default() }
             },
         )
-        .await
+        .await?;
+        self.journaled_backup.record_open_migrations();
+        Ok(())
     }
 
     /// `create_entry` gets a new batch and the published manifest. `step` names the wait in its error.

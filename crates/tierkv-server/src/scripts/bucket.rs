@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use tierkv_format::id::{SCRIPT_GENERATION_KEY, SCRIPT_PREFIX};
 use tierkv_format::{Feature, FeatureSet};
-use tierkv_lua::{ScriptDigest, compute_digest, parse_script_name};
+use tierkv_lua::{ScriptDigest, compute_digest, get_generation_suffix, parse_script_name};
 use tierkv_store::{
     Condition, Download, ETag, ListedName, Priority, PutOutcome, Store, StoreError,
 };
@@ -108,7 +108,7 @@ impl ScriptBucket {
         if features.contains(Feature::ScriptGenerations)
             && let Some(generation) = self.read_generation().await?
         {
-            key += &format!("-{}", compute_digest(generation.as_bytes()).escape_ascii());
+            key += &get_generation_suffix(generation.as_bytes());
         }
         if self
             .store

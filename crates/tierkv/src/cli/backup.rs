@@ -66,7 +66,7 @@ pub struct PromoteArgs {
     /// Move the cluster here without loss. Its nodes must be stopped, and can never start on the old bucket again
     #[arg(long, conflicts_with = "accept_lost_writes")]
     cutover: bool,
-    /// With --accept-lost-writes: accept that the backup has lost journal objects, whose deletes are undone
+    /// With --accept-lost-writes: accept that the backup has lost journal objects, or was forgotten, which undoes deletes
     #[arg(long, requires = "accept_lost_writes")]
     accept_lost_deletes: bool,
     /// With --accept-lost-writes: accept that the backup has lost table or log objects, whose keys return CORRUPT
@@ -326,7 +326,9 @@ pub async fn run_promote(args: PromoteArgs) -> Result<()> {
             || async { ensure_offline(&source).await.context("--cutover needs all nodes stopped") };
         source.retire_into(&admin, check_stopped, report).await?;
     }
+    let is_forgotten = admin.is_forgotten_by_source(&args.location).await;
     let options = PromotionOptions {
+        is_forgotten: is_forgotten == Some(true),
         accepts_lost_deletes: args.accept_lost_deletes,
         accepts_damage: args.accept_damage,
         ..PromotionOptions::default()
@@ -351,10 +353,10 @@ pub async fn run_promote(args: PromoteArgs) -> Result<()> {
             format_time(time_ms / 1000 * 1000)
         ),
     })?;
-    // `--forget` cannot close the fence of an unreachable backup, so this bucket has no record of it.
-    if record.source.is_some() && !args.cutover {
+    // If the backup was unreachable until the old cluster ended, neither can show a `--forget`.
+    if record.source.is_some() && !args.cutover && is_forgotten.is_none() {
         print_line(
-            "If the old cluster ran `tierkv backup --forget` for this backup, all its later deletes and \
+            "The old bucket is unreadable. If its cluster ran `tierkv backup --forget` for this backup, all its later deletes and \
              erasures are missing. In that case, repeat them before clients connect.",
         )?;
     }

@@ -1,6 +1,7 @@
 //! Backup and promotion under random faults, and beside ingests, restores, FLUSHALL, erasure and damage.
 
 mod late_uploads;
+mod sources;
 
 use std::sync::Arc;
 
@@ -419,6 +420,26 @@ fn backup_deletes_a_script_after_script_flush_but_not_after_its_loss() {
 }
 
 #[test]
+fn pass_deletes_the_late_upload_of_a_flushed_script() {
+    let mut parameters = create_parameters(1);
+    parameters.node.server.allow_flush = true;
+    check_scenario(parameters, |world| async move {
+        let (mut client, _) = start_cluster(&world).await;
+        // Only the name of the second script has a generation.
+        for _ in 0..2 {
+            run_commands(&mut client, "SCRIPT LOAD return(1)").await;
+            run_one_pass(&world).await.unwrap();
+            let key = &world.backup_backend.list_keys(SCRIPT_PREFIX)[0];
+            run_commands(&mut client, "SCRIPT FLUSH").await;
+            run_one_pass(&world).await.unwrap();
+            world.backup_backend.write_object(key, "return(1)");
+            run_one_pass(&world).await.unwrap();
+            assert_eq!(world.backup_backend.list_keys(SCRIPT_PREFIX).len(), 0);
+        }
+    });
+}
+
+#[test]
 fn backup_has_the_snapshots_and_the_ingest_of_a_restore() {
     check_scenario(create_churn_parameters(1), |world| async move {
         let (mut client, tool) = start_cluster(&world).await;
@@ -630,10 +651,8 @@ fn repeated_pass_does_not_succeed_before_the_owner_knows_the_new_location() {
     });
 }
 
-/// Known issue: journal/bugs/crashed-cluster-is-not-copied-after-configure.md
 #[test]
-#[should_panic(expected = "the pass fails")]
-fn known_bug_pass_copies_a_crashed_cluster_whose_settings_have_changed() {
+fn pass_copies_a_crashed_cluster_whose_settings_have_changed() {
     check_scenario(create_parameters(1), |world| async move {
         let (mut client, tool) = start_cluster(&world).await;
         run_one_pass(&world).await.unwrap();
@@ -645,7 +664,7 @@ fn known_bug_pass_copies_a_crashed_cluster_whose_settings_have_changed() {
         tierkv_engine::update_cluster_record(&world.env, &tool.admin.store, change).await.unwrap();
         let admin = Admin::open(world.env.clone(), tool.admin.store.clone()).await.unwrap();
         let backup = Backup::new(admin, open_backup(&world).await.unwrap(), false);
-        backup.run_pass(false, drop).await.expect("the pass fails");
+        backup.run_pass(false, drop).await.unwrap();
         check_promotion(&world, &[("GET key", create_text("1"))]).await;
     });
 }
@@ -716,5 +735,58 @@ fn migration_ends_while_the_backup_is_down_and_stays_open_in_it() {
     });
     check_rule("migration_ignores_journal", parameters, |world| {
         check_end(world, Fault::Unavailable, "TIERKV INGEST CLOSEMIGRATION 0 1 RAISEFLOOR")
+    });
+}
+
+/// Opens a migration, and restarts its owner. As with an owner of 0.3.0, the journal lacks that start.
+async fn inherit_migration(world: &Arc<World>, faults: Vec<FaultRule>) -> Client {
+    let (mut client, _) = start_cluster(world).await;
+    run_one_pass(world).await.unwrap();
+    run_commands(&mut client, "TIERKV INGEST OPENMIGRATION 0 1 2").await;
+    world.shut_down_node(0).await;
+    for key in world.backup_backend.list_keys(JOURNAL_PREFIX) {
+        world.backup_backend.remove_object(&key);
+    }
+    world.backup_backend.set_faults(faults);
+    world.start_node(0);
+    world.wait_until_converged().await;
+    sleep(5 * SECOND).await;
+    Client::new(world)
+}
+
+#[test]
+fn inherited_migration_ends_without_the_backup_only_if_that_has_its_start() {
+    const CLOSE: &str = "TIERKV INGEST CLOSEMIGRATION 0 1 RAISEFLOOR";
+    fn create_outage() -> Vec<FaultRule> {
+        vec![create_rule(Fault::Unavailable, Method::Put, JOURNAL_PREFIX)]
+    }
+    check_rule("inherited_migration_ignores_journal", create_parameters(1), |world| async move {
+        let mut client = inherit_migration(&world, Vec::new()).await;
+        world.backup_backend.set_faults(create_outage());
+        run_commands(&mut client, CLOSE).await;
+        promote_backup(&world).await.unwrap();
+        let store = open_backup(&world).await.unwrap().store;
+        let head = tierkv_engine::read_head(&store, 0).await.unwrap();
+        assert_eq!(head.manifest.ledger.as_ref().unwrap().open_migrations.len(), 1);
+    });
+    check_rule("migration_ignores_journal", create_parameters(1), |world| async move {
+        let mut client = inherit_migration(&world, create_outage()).await;
+        client.timeout = 60 * SECOND;
+        assert!(matches!(client.send_command(0, CLOSE).await, Some(Reply::Error(_))));
+    });
+}
+
+#[test]
+fn large_promotion_with_a_wrong_clock_fails_before_it_closes_the_fence() {
+    check_scenario(create_parameters(1), |world| async move {
+        let (mut client, _) = start_cluster(&world).await;
+        run_one_pass(&world).await.unwrap();
+        run_commands(&mut client, "DEL key").await;
+        world.backup_backend.set_clock_offset_ms(5000);
+        let options = PromotionOptions { always_writes_runs: true, ..Default::default() };
+        open_backup(&world).await.unwrap().promote_backup(options, |_, _| ()).await.unwrap_err();
+        world.backup_backend.set_clock_offset_ms(0);
+        run_commands(&mut client, "DEL key").await;
+        run_one_pass(&world).await.unwrap();
     });
 }
