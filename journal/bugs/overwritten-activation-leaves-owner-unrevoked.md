@@ -1,18 +1,25 @@
-# After an overwritten activation, the new owner can keep returning a deleted key
+# After an overwritten activation, the new owner kept returning a deleted key
 
 - ID: 0.3/core-2
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: the expected failure `test_known_bug_no_node_takes_over_from_an_owner_whose_activation_is_overwritten` in `tests/known_bugs/test_overwritten_heads.py`
+- Test: `successor_serves_only_once_both_objects_name_it` in `crates/tierkv-cluster/tests/cluster/lost_heads.rs`; `tests/known_bugs/test_overwritten_heads.py`; `ActivationInOneManifest` in the model `lost heads`
 
 ## Symptom
 
-With `standby_interval = 0`, a successor activated a namespace. Before its next swap, it lost the store, and a write from outside damaged that manifest. A node that was cut off from its peers took over and deleted a key, which the successor still returned. With replicas, the former owner's term blocks that takeover.
+With `standby_interval = 0`, a successor activated a namespace. Before its next swap, it lost the store, and a write from outside damaged that manifest. A node that was cut off from its peers took over and deleted a key, which the successor still returned.
 
 ## Cause
 
-A successor serves once one of the two manifest objects names it. The other holds the claim, which names only the exited owner. A lost activation is found only through a later log, and this successor had only read.
+A successor served once one of the two manifest objects named it. The other held the claim, which names only the exited owner. A lost activation is found only through a later log, and this successor had only read.
 
 ## Fix
 
-Not tried. A second swap before serving would lengthen every failover.
+The successor copies its activation to the other object before it serves (T3). That swap runs beside the replay of the logs.
+
+## Cost
+
+One more swap in each takeover and planned move. On a store that allows one write a second to an object, it waits for the claim's second to end.
+
+The changed timing showed two older flaws that lose no data. `orphans_total` counted an object whose regular deletion ended during a scan, which is fixed.
+And if a namespace's rows are written in the first 100 ms of its epoch, a planned move misses some of its hot rows in a third of all seeds, also without this swap. That cause is not traced.

@@ -4,8 +4,6 @@ import signal
 import time
 from pathlib import Path
 
-import pytest
-
 from deployment import Deployment, check_promise, holds_within
 from tools.launcher import wait_until
 
@@ -51,8 +49,7 @@ def check_delete_holds(
         check_promise(reply != "deleted", "the former owner returns the deleted key")
 
 
-@pytest.mark.known_bug("0.3/core-2")
-def test_known_bug_no_node_takes_over_from_an_owner_whose_activation_is_overwritten(
+def test_no_node_takes_over_from_an_owner_whose_activation_is_overwritten(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     deployment.enable_firewall()
@@ -66,6 +63,9 @@ def test_known_bug_no_node_takes_over_from_an_owner_whose_activation_is_overwrit
     deployment.stop_node(former_index, signal.SIGKILL)
     _claim_key, activation_key = allow_one_swap(deployment), allow_one_swap(deployment)
     deployment.start_node(former_index)
+    # The object that was written last before the first reply is overwritten.
+    if not holds_within(lambda: deployment.try_commands([("GET", KEY)], former_index), 5):
+        activation_key = allow_one_swap(deployment)
     deployment.retry_commands([("GET", KEY)], former_index)
     [owner_index] = (index for index in range(4) if deployment.list_namespaces(index))
     check_delete_holds(

@@ -126,8 +126,8 @@ impl Claim {
         Ok(self.publish_activation(activation, None).await?.start_namespace(0))
     }
 
-    /// Publishes this process as the owner, and replays the logs. `predecessor` is the one earlier
-    /// owner that is not revoked yet.
+    /// Publishes this process as the owner in both objects, and replays the logs. `predecessor` is the
+    /// one earlier owner that is not revoked yet.
     pub async fn publish_activation(
         self,
         activation: Activation,
@@ -182,7 +182,12 @@ impl Claim {
                 return Ok(claim.clone());
             }
             let head = swap_manifest(&engine, &claim, proposal).await?;
-            check_for_later_head(&engine.store, &head).await.map(|()| head)
+            check_for_later_head(&engine.store, &head).await?;
+            if is_bug_planted("activation_in_one_manifest") {
+                return Ok(head);
+            }
+            // If the head is lost, the other object must name this owner to the next claimant.
+            swap_manifest(&engine, &head, Manifest::clone(&head.manifest)).await
         };
         let (head, logs) = try_join(run_step("the activation", publish), replay).await?;
         if !adopted.logs.is_empty() {

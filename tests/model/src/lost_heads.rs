@@ -1,13 +1,14 @@
 //! M6: an owner resolves its swap although manifest objects are overwritten from outside and torn.
 //!
 //! Process 0 is the owner. It acknowledges one write after two swaps, as it does without witnesses
-//! (M4). Process 1 is its successor. An object with a flipped bit keeps its ETag, so it counts as intact.
+//! (M4), and needs M6's proof if both replaced void objects.
+//! Process 1 is its successor. An object with a flipped bit keeps its ETag, so it counts as intact.
 //!
 //! The write may also be a change of witnesses (R2). The owner then stops asking the former set, and a
 //! successor whose head lacks the change revokes only that set.
 //!
-//! No loss follows that of a claim between its check and the activation. If the activation were lost
-//! too, the owner's two swaps would succeed by M3 alone, as after two torn uploads.
+//! The successor serves once both objects name it (T3). After one further loss, a third claimant must
+//! still find it in the head.
 
 use crate::checker::{ENVIRONMENT, Protocol, Steps, find_first_violation};
 
@@ -20,6 +21,8 @@ pub enum Defect {
     RestoreInRelease,
     RestoreInHandover,
     WitnessesInOneManifest,
+    ActivationInOneManifest,
+    VoidSwapsConfirm,
 }
 
 pub const DEFECTS: &[Defect] = &[
@@ -30,6 +33,8 @@ pub const DEFECTS: &[Defect] = &[
     Defect::RestoreInRelease,
     Defect::RestoreInHandover,
     Defect::WitnessesInOneManifest,
+    Defect::ActivationInOneManifest,
+    Defect::VoidSwapsConfirm,
 ];
 
 const MAX_LOSS_COUNT: u8 = 3;
@@ -43,6 +48,7 @@ struct Manifest {
     sequence: usize,
     writer: usize,
     has_write: bool,
+    names_successor: bool,
     /// It has another nonce than the request that the owner took for published (M2).
     is_duplicate: bool,
 }
@@ -79,6 +85,8 @@ enum SuccessorPhase {
     Claimed,
     Checked,
     Activated,
+    /// Both objects have held the activation.
+    Copied,
     Serving,
 }
 
@@ -90,6 +98,7 @@ pub struct State {
     parent: Manifest,
     replaced: Object,
     has_replaced_void: bool,
+    has_parent_replaced_void: bool,
     /// A PUT in flight, with the object that its condition names.
     pending_put: Option<(Object, Manifest)>,
     has_early_proof: bool,
@@ -101,6 +110,8 @@ pub struct State {
     are_witnesses_revoked: bool,
     is_forgotten: bool,
     loss_count: u8,
+    /// The lost objects that named the successor.
+    late_loss_count: u8,
     tear_count: u8,
 }
 
@@ -110,8 +121,13 @@ impl State {
             sequence: self.parent.sequence + 1,
             writer: 0,
             has_write: true,
+            names_successor: false,
             is_duplicate: false,
         }
+    }
+
+    fn get_head(&self) -> Object {
+        self.objects.into_iter().flatten().max_by_key(|manifest| manifest.sequence)
     }
 
     fn is_revoked(&self) -> bool {
@@ -121,7 +137,7 @@ impl State {
     fn finish_swap(&mut self, other: Object) {
         let phase = if self.parent.has_write { OwnerPhase::Acknowledged } else { OwnerPhase::Send };
         (self.owner, self.parent, self.replaced) = (phase, self.get_proposal(), other);
-        self.has_replaced_void = false;
+        self.has_parent_replaced_void = std::mem::take(&mut self.has_replaced_void);
         self.pending_put.iter_mut().for_each(|(_, manifest)| manifest.is_duplicate = true);
     }
 
@@ -130,7 +146,9 @@ impl State {
         let is_applied = self.objects[sequence % 2] == self.successor_other;
         if is_applied {
             self.successor_other = Some(self.successor_head);
-            self.successor_head = Manifest { sequence, writer: 1, ..self.successor_head };
+            let names_successor = self.successor != SuccessorPhase::Idle;
+            self.successor_head =
+                Manifest { sequence, writer: 1, names_successor, ..self.successor_head };
             self.objects[sequence % 2] = Some(self.successor_head);
         }
         is_applied
@@ -157,9 +175,15 @@ impl LostHeads {
         let is_own = target == Some(state.get_proposal());
         let needs_proof = state.has_replaced_void && !self.has_defect(Defect::OwnNonceIsProof);
         let is_target_later = target.is_some_and(|other| other.sequence > state.parent.sequence);
+        let are_both_swaps_void = state.has_replaced_void
+            && state.has_parent_replaced_void
+            && !self.has_defect(Defect::VoidSwapsConfirm);
         state.owner = match parent {
             Some(manifest) if manifest != state.parent => OwnerPhase::Fenced,
             None if target.is_none() || (is_own && needs_proof) => {
+                OwnerPhase::Prove(target, state.successor == SuccessorPhase::Serving)
+            }
+            _ if is_own && are_both_swaps_void => {
                 OwnerPhase::Prove(target, state.successor == SuccessorPhase::Serving)
             }
             _ if is_own => return state.finish_swap(parent),
@@ -216,8 +240,7 @@ impl LostHeads {
         }
         match state.successor {
             SuccessorPhase::Idle => steps.add(1, "reads the head and claims", |state| {
-                let manifests = state.objects.into_iter().flatten();
-                if let Some(head) = manifests.max_by_key(|manifest| manifest.sequence) {
+                if let Some(head) = state.get_head() {
                     state.successor_head = head;
                     state.successor_other = state.objects[(head.sequence + 1) % 2];
                     state.try_successor_swap();
@@ -236,7 +259,16 @@ impl LostHeads {
                     state.successor = SuccessorPhase::Activated;
                 }
             }),
-            SuccessorPhase::Activated if may_serve => {
+            SuccessorPhase::Activated => steps.add(1, "copies its activation", |state| {
+                let activation = state.successor_head;
+                if self.has_defect(Defect::ActivationInOneManifest) || state.try_successor_swap() {
+                    state.successor = SuccessorPhase::Copied;
+                } else if state.get_head() == Some(activation) {
+                    // The next attempt replaces what this read has found (M3).
+                    state.successor_other = state.objects[(activation.sequence + 1) % 2];
+                }
+            }),
+            SuccessorPhase::Copied if may_serve => {
                 steps.add(1, "serves", |state| state.successor = SuccessorPhase::Serving)
             }
             _ => {}
@@ -262,11 +294,8 @@ impl LostHeads {
             steps.add(ENVIRONMENT, "an object is lost", |state| {
                 let object = state.objects[index].take();
                 state.loss_count += u8::from(object.is_some());
-                if state.successor == SuccessorPhase::Checked
-                    && object == Some(state.successor_head)
-                {
-                    state.loss_count = MAX_LOSS_COUNT;
-                }
+                state.late_loss_count +=
+                    u8::from(object.is_some_and(|manifest| manifest.names_successor));
             });
         }
     }
@@ -301,7 +330,11 @@ impl Protocol for LostHeads {
         let lacks_write = is_in_effect
             && state.successor == SuccessorPhase::Serving
             && !state.successor_head.has_write;
+        let is_successor_unnamed = state.successor == SuccessorPhase::Serving
+            && state.late_loss_count <= 1
+            && state.get_head().is_some_and(|head| !head.names_successor);
         find_first_violation([
+            (is_successor_unnamed, "a claimant would not revoke the serving owner"),
             (lacks_write, "an owner serves without an acknowledged write"),
             (state.has_former_owner_restored, "a former owner replaces its successor's manifests"),
         ])

@@ -211,7 +211,8 @@ async fn write_with_an_outdated_time_to_live_is_not_uploaded() {
             let expected = expected.map(|counter| counter + u64::from(is_store_probed));
             if is_store_probed {
                 cluster.execute(0, namespace, SET_FOR_A_DAY).await;
-                sleep(SECOND).await;
+                // The reply to the idle swap, 1 s after that write, must not reveal the date before the upload.
+                sleep(SECOND * 5 / 4).await;
             }
             if outage_seconds > 0 {
                 cluster.backend.set_faults([tierkv_store::Fault::Timeout.into()]);

@@ -225,3 +225,55 @@ async fn former_witnesses_count_until_both_objects_name_the_new_ones() {
         assert!(does_new_witness_confirm_before_both_objects_name_it().await);
     }
 }
+
+/// Returns whether a successor answers a read while one manifest object still holds its claim. A claimant
+/// that finds only that object revokes neither the successor nor its witnesses.
+async fn does_successor_serve_before_both_objects_name_it() -> bool {
+    let (cluster, namespace) = start_idle_cluster(3, false).await;
+    let [_, claim_key] = find_pair(&cluster, namespace, false).await;
+    let read_claim_object = || cluster.backend.read_object(&claim_key).unwrap().bytes;
+    let former_bytes = read_claim_object();
+    cluster.kill_node(0);
+    wait_until("the claim", || read_claim_object() != former_bytes).await;
+    let refuse_upload = FaultRule::new(Fault::Unavailable).with_method(Method::Put);
+    cluster.backend.set_faults([refuse_upload.with_key(&claim_key)]);
+    sleep(3 * SECOND).await;
+    let head = read_head(&cluster.backend.create_store(&cluster.env), namespace).await.unwrap();
+    assert_ne!(head.manifest.owner, head.other.manifest.unwrap().owner);
+    let reply = cluster.follow_redirects(1, namespace, Request::Get).await;
+    cluster.backend.set_faults([]);
+    assert_eq!(cluster.execute(1, namespace, Request::Get).await, Some(2));
+    reply == Reply::Value(Some(2))
+}
+
+#[tokio::test(start_paused = true)]
+async fn successor_serves_only_once_both_objects_name_it() {
+    assert!(!does_successor_serve_before_both_objects_name_it().await);
+    if cfg!(debug_assertions) {
+        tierkv_runtime::instrument::plant_bug(Some("activation_in_one_manifest"));
+        assert!(does_successor_serve_before_both_objects_name_it().await);
+    }
+}
+
+/// Returns whether an owner without a witness acknowledges a write whose swaps both replace void objects.
+/// It finds the same objects if a successor's claim and activation are lost.
+async fn do_two_void_swaps_confirm_a_write() -> bool {
+    let (cluster, namespace) = start_idle_cluster(2, false).await;
+    let keys = find_pair(&cluster, namespace, false).await;
+    cluster.backend.set_latency(tierkv_store::Latency::Fixed(SECOND / 500));
+    let tear_upload = |key| FaultRule::new(TORN_WRITE).with_method(Method::Put).with_key(key);
+    cluster.backend.set_faults(keys.iter().map(|key| tear_upload(key).with_count(1)));
+    cluster.pause_node(1);
+    let reply = cluster.send_request(0, namespace, Request::Increment).await;
+    assert_eq!(cluster.execute(0, namespace, Request::Get).await, Some(3));
+    reply == Reply::Value(Some(3))
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_swaps_over_void_objects_do_not_replace_the_witnesses() {
+    assert!(!do_two_void_swaps_confirm_a_write().await);
+    if cfg!(debug_assertions) {
+        tierkv_runtime::instrument::plant_bug(Some("void_swaps_confirm"));
+        assert!(do_two_void_swaps_confirm_a_write().await);
+    }
+}

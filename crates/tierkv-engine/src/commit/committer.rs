@@ -250,9 +250,10 @@ impl Committer {
         if !needs_both_objects {
             namespace.advance_mark(last_batch, clock_ms);
         }
-        if needs_confirmation
-            && !namespace.engine.confirm_by_witnesses(std::slice::from_ref(&namespace)).await
-        {
+        let is_unconfirmed = needs_confirmation
+            && !namespace.engine.confirm_by_witnesses(std::slice::from_ref(&namespace)).await;
+        let may_replace_claim = is_unconfirmed && self.head.has_replaced_void;
+        if is_unconfirmed {
             needs_both_objects = true;
             let check = check_for_later_head(&namespace.engine.store, &self.head).await;
             check.inspect_err(|_| namespace.fence())?;
@@ -262,6 +263,16 @@ impl Committer {
             return Err(EngineError::Fenced);
         } else if needs_both_objects {
             self.swap(Manifest::clone(&Published::new(&self.head, 0).manifest)).await?;
+        }
+        // The two void objects may have been a successor's claim and its activation (M4).
+        if may_replace_claim
+            && self.head.has_replaced_void
+            && !is_bug_planted("void_swaps_confirm")
+            && !namespace.engine.confirm_ownership(&namespace).await
+        {
+            record_probe("engine.void_swaps_unconfirmed");
+            namespace.fence();
+            return Err(EngineError::Fenced);
         }
 
         namespace.advance_mark(last_batch, clock_ms);

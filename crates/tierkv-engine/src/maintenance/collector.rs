@@ -286,6 +286,7 @@ impl Namespace {
         concurrency: usize,
     ) -> Result<OrphanScan, EngineError> {
         self.ensure_no_damage(&*self.get_tree()?)?;
+        let retired_ids = self.collector.planner.lock().list_retired_objects();
         let (mut candidates, mut later_epoch_key) = (Vec::new(), None);
         let store = &self.engine.store.hide_fences();
         let list =
@@ -337,7 +338,9 @@ impl Namespace {
         let orphan_prefixes = prefixes.iter().filter(has_orphan).cloned().collect();
         if orphan_count > 0 {
             record_probe("engine.orphan_found");
-            self.engine.counters.orphans_total.inc_by(orphan_count as u64);
+            // The regular deletion of a retired object can finish between the listing and the snapshot.
+            let new_count = cached_ids.iter().filter(|id| !retired_ids.contains(id)).count();
+            self.engine.counters.orphans_total.inc_by(new_count as u64);
             // An edit that stops naming an object without retiring it makes an orphan that the
             // previous manifest still names. The barrier overwrites that manifest.
             if !is_bug_planted("gc_later_epoch") {

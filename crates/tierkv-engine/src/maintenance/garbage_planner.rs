@@ -78,9 +78,14 @@ impl<T> GarbagePlanner<T> {
 
     /// Returns the objects outside the published tree that are no orphans.
     pub(super) fn list_known_objects(&self) -> BTreeSet<SegmentId> {
+        let mut ids = self.list_retired_objects();
+        ids.extend(self.uploading.iter().chain(&self.published_logs));
+        ids
+    }
+
+    pub(super) fn list_retired_objects(&self) -> BTreeSet<SegmentId> {
         let retired_keys = self.retired.iter().flat_map(|entry| &entry.object_keys);
-        let retired_ids = retired_keys.filter_map(|key| SegmentId::parse_object_key(key));
-        retired_ids.chain(self.uploading.iter().chain(&self.published_logs).copied()).collect()
+        retired_keys.filter_map(|key| SegmentId::parse_object_key(key)).collect()
     }
 
     pub fn get_retired_object_count(&self) -> usize {

@@ -87,6 +87,8 @@ pub struct Head<M = Manifest> {
     pub etag: String,
     /// The object that the next swap overwrites.
     pub other: ManifestObject<M>,
+    /// This process has published `manifest`, and one of its requests named a void or missing object.
+    pub(crate) has_replaced_void: bool,
 }
 
 impl Head {
@@ -113,6 +115,7 @@ impl<M: PairedManifest> Head<M> {
             manifest: head.manifest.clone()?,
             etag: head.etag.clone(),
             other: other.clone(),
+            has_replaced_void: false,
         })
     }
 }

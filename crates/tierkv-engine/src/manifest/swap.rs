@@ -85,7 +85,7 @@ pub(crate) async fn swap_pair_in<M: PairedManifest>(
                 let needs_check = has_replaced_void && head.other.manifest.is_none();
                 return match check.filter(|_| needs_check) {
                     Some(check) if !check().await => Err(head),
-                    _ => Ok(head),
+                    _ => Ok(Head { has_replaced_void, ..head }),
                 };
             }
             Ok(head) if head.manifest == parent.manifest => {
@@ -174,7 +174,12 @@ impl<'a, M: PairedManifest> Swap<'a, M> {
                         manifest: Some(parent.manifest.clone()),
                         etag: parent.etag.clone(),
                     };
-                    Some(Head { manifest: Arc::new(manifest), etag, other })
+                    Some(Head {
+                        manifest: Arc::new(manifest),
+                        etag,
+                        other,
+                        has_replaced_void: false,
+                    })
                 }
                 _ => None,
             }

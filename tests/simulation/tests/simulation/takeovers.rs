@@ -108,8 +108,11 @@ fn late_activation_reply_does_not_undo_a_revocation() {
         world.kill_node(stage.owner);
         let claimant = pause_claimant(&stage).await;
         let process = world.get_process(claimant);
-        process.resume();
-        process.set_breakpoint(Method::Put, "/manifest/", 0).await.unwrap();
+        // The activation is published by its second swap (T3).
+        for _ in 0..2 {
+            process.resume();
+            process.set_breakpoint(Method::Put, "/manifest/", 0).await.unwrap();
+        }
         let faults = LinkFaults { manifest_reply_delay: 4 * SECOND, ..LinkFaults::default() };
         *world.machines[claimant].link.faults.lock() = faults;
 
@@ -154,7 +157,8 @@ fn pipeline_stays_redirected_after_its_first_redirect() {
         process.resume();
         let mut connection = Connection::new(process.connect(0).unwrap());
         let mut send_count = 0;
-        while stage.world.find_owner(0) != Some(process.node_index) || send_count % 10 != 0 {
+        let is_serving = || !process.get_node().unwrap().cluster.list_owned_namespaces().is_empty();
+        while !is_serving() || send_count % 10 != 0 {
             connection.send_commands(["SET key value".to_string()].iter()).await;
             send_count += 1;
             sleep(SECOND / 50).await;
