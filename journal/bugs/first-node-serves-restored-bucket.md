@@ -1,9 +1,9 @@
-# A node that starts first serves a restored bucket, although others remember a later state
+# A node that started first served a restored bucket, although others remembered a later state
 
 - ID: 0.3/cluster-1, 0.3/cluster-2
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: the expected failures `test_known_bug_nodes_that_start_in_turn_refuse_a_restored_bucket`, `test_known_bug_node_with_a_new_disk_refuses_a_restored_bucket` in `tests/known_bugs/test_rollbacks.py`
+- Test: `owner_of_an_old_copy_stops_once_a_node_that_remembers_has_started`, `nodes_that_start_together_refuse_an_old_copy_whose_sequences_have_advanced` and `replicas_of_an_old_copy_stop_with_their_owners` in `crates/tierkv-cluster/tests/cluster/rollback.rs`; `tests/known_bugs/test_rollbacks.py`; the model `rollbacks`
 
 ## Symptom
 
@@ -11,8 +11,24 @@ Keys were deleted, all nodes stopped, and an older copy of the bucket was put ba
 
 ## Cause
 
-The rollback guard runs only before a claim, and asks only live peers. A node knows the sequences only of namespaces that it owned or witnessed. A witness that refuses the head merely abstains, and accepts the copy once the owner's swaps have passed the remembered sequence.
+The rollback guard was a counter that only claims consulted. A witness that refused the head merely abstained, and accepted the copy once the owner's swaps had passed the remembered sequence.
 
 ## Fix
 
-Not tried. A claim after a full stop would have to wait for the former owner or a witness of that head.
+Rule T5. Nodes also remember a commit that names its history: a batch with its branch ID, the last drop and the last ingest. They send it to the owner, which judges it by its state in RAM.
+So a witness cannot stop a healthy owner whose head was overwritten. An owner that lacks the commit stops, saves it, tells its witnesses, and ends its replica's reads. Claims refuse that head too.
+
+Repairs and promotions fork the history on purpose. A later start of the ledger's floor, or an epoch that leads by 2,048, therefore ends the refusal.
+
+Waiting for every registered node before a claim was rejected, because one dead node would block the cluster.
+
+## Cost
+
+- A busy owner gets a datagram from each witness twice a second. An idle one gets none.
+- Writes that the old copy took become unavailable. They count as remembered commits too, so the current bucket then needs `repair --accept-rollback`.
+- A cache directory that [has served a copy](rollback-guard-shared-with-copy.md), and is not recognized as such, now stops the original's running owners, whatever their sequences.
+
+## Limits
+
+Nothing protects the time until a node that remembers has started, and about 500 ms more. A commit is remembered across a crash after about 2 s. Nodes of 0.3.0 neither remember nor check commits.
+Without a ledger, and for the start or end of a snapshot or an import, only the counter applies. A copy from before the ledger's floor was last set passes if its owner sets that floor again.

@@ -3,7 +3,7 @@
 - ID: 0.3/heads-2
 - State: fixed
 - Found by: an independent model tester of manifest heads
-- Test: `later_stream_batches_do_not_hide_that_a_copy_lacks_a_drop` in `crates/tierkv-cluster/tests/cluster/rollback.rs`
+- Test: `later_stream_batches_do_not_hide_that_a_copy_lacks_a_drop` in `crates/tierkv-cluster/tests/cluster/rollback.rs`; `ChangeKeepsAttachment` in the model `rollbacks`
 
 ## Symptom
 

@@ -5,8 +5,6 @@ import time
 from collections.abc import Sequence
 from contextlib import closing, suppress
 
-import pytest
-
 from deployment import Deployment, check_promise, holds_within
 
 
@@ -46,16 +44,14 @@ def check_deletes_hold(deployment: Deployment, keys: list[str], order: Sequence[
     check_promise(not holds_within(list_returned_keys, 20), "deleted keys are returned")
 
 
-@pytest.mark.known_bug("0.3/cluster-1")
-def test_known_bug_nodes_that_start_in_turn_refuse_a_restored_bucket(
+def test_nodes_that_start_in_turn_refuse_a_restored_bucket(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     keys = roll_back_deletes(deployment, 6)
     check_deletes_hold(deployment, keys, range(6)[:: 1 if has_trigger else -1])
 
 
-@pytest.mark.known_bug("0.3/cluster-2")
-def test_known_bug_node_with_a_new_disk_refuses_a_restored_bucket(
+def test_node_with_a_new_disk_refuses_a_restored_bucket(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     keys = roll_back_deletes(deployment, 3)

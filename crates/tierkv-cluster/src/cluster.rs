@@ -34,9 +34,9 @@ use crate::membership::{
     watch_members,
 };
 use crate::ownership::{
-    drain_namespaces, load_sequences, manage_namespaces, purge_at_start, purge_periodically,
-    release_all_namespaces, restore_sequences, save_sequences, save_sequences_periodically,
-    warm_standbys,
+    check_commits_periodically, drain_namespaces, load_sequences, manage_namespaces,
+    purge_at_start, purge_periodically, release_all_namespaces, restore_sequences, save_sequences,
+    save_sequences_periodically, warm_standbys,
 };
 use crate::parts::Parts;
 use crate::service::PeerService;
@@ -177,6 +177,7 @@ impl Cluster {
         controller.apply_view();
         running.spawn_task(controller.run());
         running.spawn_task(parts.lost_watches.clone().share_losses());
+        running.spawn_task(check_commits_periodically(ownership.clone()));
         running.spawn_task(manage_namespaces(ownership.clone()));
         let fatal_error = running.fatal_error.clone();
         let report_error = move |error| drop(fatal_error.send_replace(Some(error)));

@@ -78,6 +78,7 @@ impl PeerService {
             | Body::Report(_)
             | Body::Usage(_)
             | Body::Reports(_)
+            | Body::Commits(_)
             | Body::ClearToken(_) => {
                 parts.membership.record_peer_reply();
                 parts.transport.deliver_reply(origin, body);
@@ -122,6 +123,9 @@ impl PeerService {
             }
             Body::FetchReports(list) => {
                 return parts.ownership.create_sequence_reports(&list).map(Body::Reports);
+            }
+            Body::CheckCommits(list) => {
+                return Some(Body::Commits(parts.ownership.answer_commit_check(&list)));
             }
             Body::LostWatches(list) => {
                 parts.lost_watches.receive_losses(list);

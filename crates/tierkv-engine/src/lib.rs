@@ -26,6 +26,7 @@ mod expiry;
 mod following_logs;
 mod foreign_cache;
 mod ingest;
+mod known_commit;
 mod large_value_limit;
 mod ledger;
 mod log;
@@ -76,6 +77,7 @@ pub use ingest::{
     BuildSummary, CommitProgress, CommitRequest, IngestBuilder, IngestError, IngestState,
     IngestTarget, limit_uploads,
 };
+pub use known_commit::KnownCommit;
 pub use ledger::{
     ErasureState, Source, SourceError, add_log_expiry_entries, set_published_entry_times,
 };

@@ -225,6 +225,11 @@ pub fn list_cases() -> Vec<Case> {
         crate::lost_heads::LostHeads,
         crate::lost_heads::DEFECTS,
     ));
+    cases.extend(list_small_cases(
+        "rollbacks",
+        crate::rollbacks::Rollbacks,
+        crate::rollbacks::DEFECTS,
+    ));
     cases.extend(list_small_cases("streams", crate::streams::Streams, crate::streams::DEFECTS));
     cases.extend(list_small_cases("ledger", crate::ledger::Ledger, crate::ledger::DEFECTS));
     cases.extend(list_small_cases(

@@ -35,6 +35,7 @@ mod receipts;
 mod repair;
 mod replica_reads;
 mod requests;
+mod rollbacks;
 mod runs;
 mod snapshots;
 mod streams;

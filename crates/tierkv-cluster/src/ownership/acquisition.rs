@@ -53,9 +53,7 @@ impl From<HeadError> for AcquireError {
     fn from(error: HeadError) -> Self {
         match error {
             HeadError::Engine(error) => Self::Engine(error),
-            HeadError::RolledBack { .. } | HeadError::RepairedEarlier { .. } => {
-                Self::RolledBack(error)
-            }
+            _ => Self::RolledBack(error),
         }
     }
 }
@@ -161,6 +159,8 @@ async fn serve_namespace(
     witnesses: Vec<Arc<Member>>,
 ) {
     let namespace = owned.namespace.get_id();
+    // A peer may have sent a commit during the takeover.
+    ownership.record_owned_commit(&owned.namespace);
     tokio::select! {
         biased;
         () = owned.namespace.wait_until_fenced() => {}
@@ -170,6 +170,10 @@ async fn serve_namespace(
     ownership.record_owned_progress(namespace);
     ownership.routes.set_local(namespace, LocalState::Idle);
     tracing::info!(namespace, epoch = owned.namespace.get_epoch(), "stopped serving a namespace");
+    if ownership.known_commits.get_first_commit(namespace).is_some_and(|commit| commit.is_missing) {
+        let keys = owned.get_plan().list_current().collect();
+        ownership.report_rollback(namespace, keys, owned.namespace.get_term().as_deref()).await;
+    }
 }
 
 impl NamespaceManager {
@@ -347,8 +351,10 @@ impl NamespaceManager {
         ownership.check_repair_time(&head.manifest)?;
         // If a peer knows a later manifest, the next head read finds it or reports a rollback.
         let known_sequence = ownership.membership.get_known_sequence(namespace);
+        let known_commits = ownership.known_commits.list_commits(namespace);
         if ownership.node.engine.read_commit_sequence(&head.manifest, known_sequence).await?
             < known_sequence
+            || ownership.find_missing_commit(&head.manifest, &known_commits).is_some()
             || !ownership.placement.is_target(namespace)
         {
             return Err(AcquireError::Deferred);

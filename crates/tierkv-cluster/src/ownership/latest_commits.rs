@@ -71,17 +71,24 @@ impl Ownership {
         }
     }
 
+    /// Returns whether a state with `epoch` and `sequence` continues a repair that precedes `commit`.
+    pub(super) fn is_repaired_before(
+        &self,
+        epoch: u64,
+        sequence: u64,
+        commit: LatestCommit,
+    ) -> bool {
+        let (engine, repair_ms) = (&self.node.engine, epoch.min(sequence / SEQUENCES_PER_MS));
+        // No repair could follow a time that a wrong clock has recorded.
+        repair_ms > commit.sequence / SEQUENCES_PER_MS + MIN_REPAIR_LEAD_MS
+            && commit.time_ms > repair_ms + engine.get_settings().max_clock_skew.as_millis() as u64
+            && commit.time_ms <= engine.get_time_source().get_time().latest_ms + MIN_REPAIR_LEAD_MS
+    }
+
     /// Fails if `head` continues a repair, and the cluster has committed elsewhere after that repair.
     pub(super) fn check_repair_time(&self, head: &Manifest) -> Result<(), HeadError> {
-        let (engine, commit) =
-            (&self.node.engine, self.latest_commits.get_commit(head.namespace as NamespaceId));
-        let repair_ms = head.epoch.min(head.sequence / SEQUENCES_PER_MS);
-        let max_skew_ms = engine.get_settings().max_clock_skew.as_millis() as u64;
-        // No repair could follow a time that a wrong clock has recorded.
-        if repair_ms > commit.sequence / SEQUENCES_PER_MS + MIN_REPAIR_LEAD_MS
-            && commit.time_ms > repair_ms + max_skew_ms
-            && commit.time_ms <= engine.get_time_source().get_time().latest_ms + MIN_REPAIR_LEAD_MS
-        {
+        let commit = self.latest_commits.get_commit(head.namespace as NamespaceId);
+        if self.is_repaired_before(head.epoch, head.sequence, commit) {
             self.node.counters.rollbacks_refused_total.inc();
             return Err(HeadError::RepairedEarlier { known_sequence: commit.sequence });
         }

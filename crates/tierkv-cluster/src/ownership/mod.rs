@@ -5,6 +5,7 @@ mod acquisition;
 mod evidence;
 mod failover_times;
 mod handover;
+mod known_commits;
 mod latest_commits;
 mod move_limiter;
 mod owned;
@@ -22,6 +23,7 @@ mod witness_change;
 mod witness_table;
 
 pub(crate) use self::handover::{drain_namespaces, hand_over_namespace, release_all_namespaces};
+pub(crate) use self::known_commits::check_commits_periodically;
 pub(crate) use self::owned::{OwnedNamespace, WitnessPlan};
 pub(crate) use self::purge::{purge_at_start, purge_periodically};
 pub(crate) use self::revocation::{MAX_CLOCK_LEAD, end_term};

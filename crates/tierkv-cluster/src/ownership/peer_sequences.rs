@@ -11,7 +11,9 @@ use tokio::time::sleep;
 
 use super::state::Ownership;
 use crate::membership::Member;
-use crate::transport::{Attempts, Body, NamespaceList, NamespaceReport, ReportList, Revoke};
+use crate::transport::{
+    Attempts, Body, MAX_COMMIT_COUNT, NamespaceList, NamespaceReport, ReportList, Revoke,
+};
 
 /// Outlasts the time for which peers ignore a new process.
 const PEER_ATTEMPTS: Attempts = Attempts::new(8, 250);
@@ -19,7 +21,7 @@ const PEER_ATTEMPTS: Attempts = Attempts::new(8, 250);
 const PEER_LIMIT: usize = 64;
 /// The takeovers that start within this time share their requests.
 const BATCH_DELAY: Duration = Duration::from_millis(25);
-/// So many reports fit one datagram.
+/// So many reports without a commit fit one datagram. Release 0.3.0 asks for that many.
 const NAMESPACES_PER_REQUEST: usize = 24;
 
 #[derive(Default)]
@@ -50,7 +52,7 @@ pub(super) async fn fetch_peer_sequences(ownership: &Ownership, namespace: Names
         for peer in &peers {
             // Release 0.2.0 lacks both this feature and `FetchReports`.
             let is_supported = peer.supported_features.contains(Feature::EraseBlocks);
-            for chunk in namespaces.chunks(if is_supported { NAMESPACES_PER_REQUEST } else { 1 }) {
+            for chunk in namespaces.chunks(if is_supported { MAX_COMMIT_COUNT } else { 1 }) {
                 requests.push(fetch_sequences(ownership, peer, chunk));
             }
         }
@@ -89,12 +91,18 @@ impl Ownership {
     /// Returns reports with only the fields that `observe_report` reads, unless `list` is invalid.
     pub fn create_sequence_reports(&self, list: &NamespaceList) -> Option<ReportList> {
         let create_report = |number: &u32| {
-            let NamespaceReport { sequence, latest_commit_sequence, latest_commit_ms, .. } =
-                self.create_report(self.node.parse_namespace(*number)?);
+            let NamespaceReport {
+                sequence,
+                latest_commit_sequence,
+                latest_commit_ms,
+                known_commit,
+                ..
+            } = self.create_report(self.node.parse_namespace(*number)?);
             Some(NamespaceReport {
                 sequence,
                 latest_commit_sequence,
                 latest_commit_ms,
+                known_commit: known_commit.filter(|_| list.namespaces.len() <= MAX_COMMIT_COUNT),
                 ..Default::default()
             })
         };

@@ -1,11 +1,13 @@
 //! The rollback guard's state on the cache disk: the highest commit sequence seen for each namespace,
-//! as an owner, as a witness or through gossip. `Ownership::read_checked_head` refuses an older head.
+//! as an owner, as a witness or through gossip, and one known commit. `Ownership::read_checked_head`
+//! refuses a head that lacks either.
 
 use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use prost::Message;
 use tierkv_cache::CacheDirectory;
 use tierkv_engine::{Engine, RollbackGuard};
 use tierkv_format::NamespaceId;
@@ -16,8 +18,11 @@ use super::peer_sequences::fetch_peer_sequences;
 use super::state::Ownership;
 use crate::error::ClusterError;
 use crate::membership::{DirectoryHistory, LastProcess, has_served_other_bucket};
+use crate::transport::CommitList;
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
+/// Keeps the state of the most namespaces within the size limit of a state file.
+const MAX_SAVED_COMMIT_COUNT: usize = 6000;
 
 /// All copies of a bucket share the state. With one for each location, nodes that have moved to a copy
 /// would serve the outdated original again.
@@ -25,11 +30,12 @@ fn get_state_name(engine: &Engine) -> String {
     format!("manifests-{:016x}", engine.get_cluster_record().cluster_id)
 }
 
-/// Either list has an item for each namespace, or is empty.
+/// Each of the first two lists has an item for each namespace, or is empty.
 #[derive(Default)]
 pub(crate) struct SavedSequences {
     sequences: Vec<u64>,
     latest_commits: Vec<LatestCommit>,
+    known_commits: CommitList,
     last_process_id: Option<u64>,
 }
 
@@ -57,8 +63,12 @@ pub(crate) async fn load_sequences(
         result => result.map_err(|error| ClusterError::RollbackGuard(error.to_string()))?,
     };
     let bytes = bytes.unwrap_or_default();
-    let mut sequences = Vec::from_iter(bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes));
     let namespace_count = usize::from(engine.get_cluster_record().namespace_count);
+    let number_bytes = (3 * namespace_count + 2) * size_of::<u64>();
+    let (bytes, commit_bytes) = bytes.split_at(number_bytes.min(bytes.len()));
+    let known_commits = CommitList::decode(commit_bytes)
+        .map_err(|error| ClusterError::RollbackGuard(error.to_string()))?;
+    let mut sequences = Vec::from_iter(bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes));
     // Earlier releases neither write nor read the further numbers.
     let further_numbers = sequences.split_off(namespace_count.min(sequences.len()));
     let &[process_id, start_ms, ref commits @ ..] = &further_numbers[..] else {
@@ -74,7 +84,12 @@ pub(crate) async fn load_sequences(
     }
     let decode_commit = |&[sequence, time_ms]: &[u64; 2]| LatestCommit { sequence, time_ms };
     let latest_commits = commits.as_chunks().0.iter().map(decode_commit).collect();
-    Ok(SavedSequences { sequences, latest_commits, last_process_id: Some(process_id) })
+    Ok(SavedSequences {
+        sequences,
+        latest_commits,
+        known_commits,
+        last_process_id: Some(process_id),
+    })
 }
 
 pub(crate) fn restore_sequences(ownership: &Ownership, saved: SavedSequences) {
@@ -84,6 +99,7 @@ pub(crate) fn restore_sequences(ownership: &Ownership, saved: SavedSequences) {
     for (namespace, commit) in ownership.node.list_namespaces().zip(saved.latest_commits) {
         ownership.adopt_commit(namespace, commit);
     }
+    saved.known_commits.commits.into_iter().for_each(|commit| ownership.remember_commit(commit));
 }
 
 #[async_trait]
@@ -114,7 +130,12 @@ pub(crate) async fn save_sequences(
     let numbers = (sequences.into_iter())
         .chain([node.process_id, node.start_ms])
         .chain(node.list_namespaces().flat_map(encode_commit));
-    let bytes = Vec::from_iter(numbers.flat_map(u64::to_le_bytes));
+    let mut bytes = Vec::from_iter(numbers.flat_map(u64::to_le_bytes));
+    let commits = (node.list_namespaces())
+        .filter_map(|namespace| ownership.known_commits.get_first_commit(namespace));
+    bytes.extend(
+        CommitList { commits: commits.take(MAX_SAVED_COMMIT_COUNT).collect() }.encode_to_vec(),
+    );
     if bytes != *saved_bytes {
         match directory.write_state(&get_state_name(&ownership.node.engine), &bytes).await {
             Ok(()) => *saved_bytes = bytes,

@@ -8,6 +8,7 @@ use tierkv_format::NamespaceId;
 use tokio::sync::Semaphore;
 
 use super::failover_times::FailoverTimes;
+use super::known_commits::KnownCommits;
 use super::latest_commits::LatestCommits;
 use super::move_limiter::MoveLimiter;
 use super::owned::{OwnedNamespace, WitnessPlan};
@@ -34,6 +35,7 @@ pub(crate) struct Ownership {
     plan_version: AtomicU64,
     pub(super) witness_table: WitnessTable,
     pub(super) latest_commits: LatestCommits,
+    pub(super) known_commits: KnownCommits,
     pub(super) failover_times: FailoverTimes,
     pub(super) sequence_requests: SequenceRequests,
     pub(super) supersessions: Supersessions,
@@ -61,6 +63,7 @@ impl Ownership {
             plan_version: AtomicU64::new(0),
             witness_table: WitnessTable::new(namespace_count),
             latest_commits: LatestCommits::new(namespace_count),
+            known_commits: KnownCommits::new(namespace_count),
             sequence_requests: SequenceRequests::default(),
             failover_times: FailoverTimes::new(namespace_count),
             supersessions: Supersessions::default(),

@@ -23,6 +23,11 @@ pub(crate) enum HeadError {
          the bucket was restored from an old copy; see `tierkv repair`"
     )]
     RepairedEarlier { known_sequence: u64 },
+    #[error(
+        "its history lacks manifest {known_sequence}, which was published earlier; \
+         the bucket was restored from an old copy; see `tierkv repair`"
+    )]
+    MissingCommit { known_sequence: u64 },
     #[error(transparent)]
     Engine(#[from] EngineError),
 }
@@ -125,6 +130,7 @@ impl Ownership {
         NamespaceReport {
             latest_commit_sequence: latest_commit.sequence,
             latest_commit_ms: latest_commit.time_ms,
+            known_commit: self.known_commits.get_first_commit(namespace),
             failover_age_ms: self.failover_times.get_age_ms(namespace),
             process_id: self.node.process_id,
             disk_id: self.node.disk_id,
@@ -145,6 +151,7 @@ impl Ownership {
         self.membership.observe_sequence(namespace, report.sequence);
         let (sequence, time_ms) = (report.latest_commit_sequence, report.latest_commit_ms);
         self.adopt_commit(namespace, LatestCommit { sequence, time_ms });
+        report.known_commit.into_iter().for_each(|commit| self.remember_commit(commit));
     }
 
     /// Copies the clock and manifest number of a namespace that this node serves, or just served.
@@ -154,6 +161,7 @@ impl Ownership {
             let sequence = owned.namespace.get_published_sequence();
             self.membership.observe_sequence(namespace, sequence);
             self.record_commit(namespace, sequence);
+            self.record_owned_commit(&owned.namespace);
         }
     }
 
@@ -182,11 +190,13 @@ impl Ownership {
     /// Reads the head, refuses one that is older than a known manifest, and records the first one's epoch.
     pub async fn read_checked_head(&self, namespace: NamespaceId) -> Result<Head, HeadError> {
         let known_sequence = self.membership.get_known_sequence(namespace);
+        let known_commits = self.known_commits.list_commits(namespace);
         let (mut head, mut head_sequence) = self.read_own_head(namespace, known_sequence).await?;
         if head_sequence < known_sequence {
             // The owner may have attached again since the first read. That swap counts all known commits.
             (head, head_sequence) = self.read_own_head(namespace, known_sequence).await?;
         }
+        self.check_history(&head.manifest, &known_commits).await?;
         if head_sequence < known_sequence {
             self.node.counters.rollbacks_refused_total.inc();
             return Err(HeadError::RolledBack { head_sequence, known_sequence });

@@ -3,6 +3,7 @@
 use std::sync::OnceLock;
 
 use prost::Message as _;
+use tierkv_engine::KnownCommit;
 use tierkv_format::ClusterRecord;
 
 use super::client_message::{ClearToken, ClientRequest, NodeUsage, RequestKind};
@@ -14,6 +15,8 @@ pub(crate) const MAX_BODY_BYTES: usize = 1300;
 pub(crate) const MAX_ROUND_NAMESPACES: usize = 32;
 /// The same for entries with marks.
 pub(crate) const MAX_MARK_COUNT: usize = 24;
+/// So many commits fit one datagram, also with a report for each.
+pub(crate) const MAX_COMMIT_COUNT: usize = 8;
 
 const TAG_BYTES: usize = 16;
 
@@ -46,7 +49,7 @@ pub(crate) struct Message {
     pub sequence: u64,
     #[prost(
         oneof = "Body",
-        tags = "4, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 40, 41, 55, 56, 70, 71, 72, 73, 74, 80, 81"
+        tags = "4, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 40, 41, 55, 56, 70, 71, 72, 73, 74, 80, 81, 82, 83"
     )]
     pub body: Option<Body>,
 }
@@ -119,6 +122,18 @@ pub(crate) enum Body {
     FetchReports(NamespaceList),
     #[prost(message, tag = "81")]
     Reports(ReportList),
+    /// Asks an owner whether its history includes these commits (T5).
+    #[prost(message, tag = "82")]
+    CheckCommits(CommitList),
+    /// The reply to `CheckCommits`: for each commit the owner's current one, or an empty one.
+    #[prost(message, tag = "83")]
+    Commits(CommitList),
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub(crate) struct CommitList {
+    #[prost(message, repeated, tag = "1")]
+    pub commits: Vec<KnownCommit>,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -302,6 +317,9 @@ pub(crate) struct NamespaceReport {
     /// The time since the latest failover that it knows of.
     #[prost(uint64, optional, tag = "25")]
     pub failover_age_ms: Option<u64>,
+    /// A commit that the head must include (T5).
+    #[prost(message, optional, tag = "26")]
+    pub known_commit: Option<KnownCommit>,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]

@@ -160,7 +160,28 @@ fn largest_messages_fit_one_datagram() {
         message_version: VERSION.into(),
         details: None,
     };
+    let commit = KnownCommit {
+        namespace: u16::MAX.into(),
+        sequence: maximum,
+        epoch: maximum,
+        time_ms: maximum,
+        batch: maximum,
+        branch_id: maximum,
+        ledger_start_ms: maximum,
+        drop_number: maximum,
+        newest_job_id: Some(maximum),
+        oldest_job_id: Some(maximum),
+        is_missing: true,
+    };
+    let report = NamespaceReport {
+        sequence: maximum,
+        latest_commit_sequence: maximum,
+        latest_commit_ms: maximum,
+        known_commit: Some(commit),
+        ..NamespaceReport::default()
+    };
     for body in [
+        Body::Reports(ReportList { reports: vec![report; MAX_COMMIT_COUNT] }),
         Body::Confirm(Confirm {
             entries: vec![entry; MAX_ROUND_NAMESPACES],
             is_owner_registered: true,

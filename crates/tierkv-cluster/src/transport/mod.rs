@@ -16,10 +16,10 @@ pub(crate) use self::endpoint::{Endpoint, Origin, Peer, Received};
 pub(crate) use self::message::LostWatchList;
 pub use self::message::SlownessMetrics;
 pub(crate) use self::message::{
-    Body, Codec, Confirm, ConfirmEntry, MAX_BODY_BYTES, MAX_DATAGRAM_BYTES, MAX_MARK_COUNT,
-    MAX_ROUND_NAMESPACES, MemberRecord, Message, MessageVersion, NamespaceList, NamespaceReport,
-    OwnerRecord, Pong, Predecessor, RegistrationDetails, ReportList, Revoke, SyncRequest, Update,
-    Verdict, Votes,
+    Body, Codec, CommitList, Confirm, ConfirmEntry, MAX_BODY_BYTES, MAX_COMMIT_COUNT,
+    MAX_DATAGRAM_BYTES, MAX_MARK_COUNT, MAX_ROUND_NAMESPACES, MemberRecord, Message,
+    MessageVersion, NamespaceList, NamespaceReport, OwnerRecord, Pong, Predecessor,
+    RegistrationDetails, ReportList, Revoke, SyncRequest, Update, Verdict, Votes,
 };
 pub use self::network::{MemoryNetwork, Network, NetworkFaults, PeerStream, Socket, UdpNetwork};
 pub(crate) use self::rpc::{Attempts, Transport};

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use futures::future::join_all;
+use tierkv_cluster::ClusterConfig;
 use tierkv_format::Manifest;
 use tierkv_format::id::{STREAM_MANIFEST_PREFIX, get_manifest_key};
 use tokio::time::sleep;
@@ -45,6 +46,128 @@ async fn node_with_a_new_disk_refuses_a_restored_bucket_that_its_peers_recognize
         cluster.start_node(index).await;
     }
     expect_rollback_errors(&cluster).await;
+}
+
+#[derive(Clone, Copy, Debug)]
+enum LostCommit {
+    Delete,
+    Drop,
+    /// A delete that follows the `repair --accept-rollback` of the copy.
+    DeleteAfterRepair,
+}
+
+/// Returns a crashed cluster of three nodes on an old copy. Node 2, with a new disk, has served that
+/// copy until its sequences passed those that the others remember.
+async fn serve_old_copy_first(lost_commit: LostCommit) -> TestCluster {
+    let cluster = create_stopped_cluster().await;
+    let (backup, repair_ms) = (cluster.copy_bucket(), cluster.env.get_unix_ms());
+    cluster.start_nodes(0..3).await;
+    sleep(SECOND).await;
+    if let LostCommit::Drop = lost_commit {
+        for node in cluster.list_running_nodes() {
+            for namespace in node.cluster.list_owned_namespaces() {
+                namespace.drop_prefix(1, "key".into(), async { true }).await.unwrap();
+            }
+        }
+    } else {
+        cluster.execute_everywhere(0, Request::Delete, None).await;
+    }
+    sleep(3 * SECOND).await;
+    (0..3).for_each(|index| cluster.kill_node(index));
+    cluster.restore_bucket(backup);
+    if let LostCommit::DeleteAfterRepair = lost_commit {
+        accept_rollback(&cluster, repair_ms);
+    }
+    cluster.remove_disk(2);
+    cluster.start_nodes([2]).await;
+    for counter in 2..50 {
+        cluster.execute_everywhere(2, Request::Increment, Some(counter)).await;
+    }
+    cluster
+}
+
+async fn is_any_key_served(cluster: &TestCluster, index: usize) -> bool {
+    let reads = (0..cluster.record.namespace_count)
+        .map(|namespace| cluster.follow_redirects(index, namespace, Request::Get));
+    join_all(reads).await.iter().any(|reply| matches!(reply, Reply::Value(_)))
+}
+
+#[tokio::test(start_paused = true)]
+async fn owner_of_an_old_copy_stops_once_a_node_that_remembers_has_started() {
+    for lost_commit in [LostCommit::Delete, LostCommit::Drop, LostCommit::DeleteAfterRepair] {
+        let cluster = serve_old_copy_first(lost_commit).await;
+        join_all([0, 1].map(|index| cluster.start_node(index))).await;
+        sleep(SECOND).await;
+        assert!(!is_any_key_served(&cluster, 2).await, "{lost_commit:?}");
+        expect_rollback_errors(&cluster).await;
+
+        // The stopped owner has saved the missing commits.
+        shut_down_nodes(&cluster, 3).await;
+        cluster.start_node(2).await;
+        sleep(10 * SECOND).await;
+        assert_eq!(cluster.count_takeovers(), 0, "{lost_commit:?}");
+
+        cluster.shut_down_node(2).await;
+        accept_rollback(&cluster, cluster.env.get_unix_ms());
+        cluster.start_nodes(0..3).await;
+        sleep(10 * SECOND).await;
+        cluster.execute_everywhere(0, Request::Increment, Some(50)).await;
+        assert_eq!(cluster.sum_statistic(|statistics| statistics.rollbacks_refused_total), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_start_together_refuse_an_old_copy_whose_sequences_have_advanced() {
+    let cluster = serve_old_copy_first(LostCommit::Delete).await;
+    cluster.shut_down_node(2).await;
+    join_all([0, 1].map(|index| cluster.start_node(index))).await;
+    cluster.start_node(2).await;
+    expect_rollback_errors(&cluster).await;
+    assert_eq!(cluster.count_takeovers(), 0);
+}
+
+#[cfg(debug_assertions)]
+#[tokio::test(start_paused = true)]
+async fn old_copy_stays_served_without_the_check_of_remembered_commits() {
+    for bug in ["guard_compares_only_sequences", "owner_ignores_missing_commit"] {
+        tierkv_runtime::instrument::plant_bug(Some(bug));
+        let cluster = serve_old_copy_first(LostCommit::Delete).await;
+        join_all([0, 1].map(|index| cluster.start_node(index))).await;
+        sleep(10 * SECOND).await;
+        assert!(is_any_key_served(&cluster, 2).await, "{bug}");
+    }
+}
+
+/// Returns whether a replica of an old copy still answers after a node that remembers has stopped its owner.
+async fn does_replica_of_old_copy_answer() -> bool {
+    let (cluster, backup) = delete_keys_after_backup(3).await;
+    cluster.restore_bucket(backup);
+    cluster.start_nodes(3..6).await;
+    sleep(10 * SECOND).await;
+    let has_replica_reader = async || {
+        let mut readers = Vec::new();
+        for node in cluster.list_running_nodes() {
+            readers.extend(node.cluster.open_replica_readers(&Vec::from_iter(0..9)).await);
+        }
+        readers.iter().any(Result::is_ok)
+    };
+    assert!(has_replica_reader().await);
+    for index in 0..3 {
+        let config = ClusterConfig { entry_only: true, ..cluster.create_config(index) };
+        cluster.try_start_node(index, config, 0).await.unwrap();
+    }
+    sleep(2 * SECOND).await;
+    assert!(!is_any_key_served(&cluster, 3).await);
+    has_replica_reader().await
+}
+
+#[tokio::test(start_paused = true)]
+async fn replicas_of_an_old_copy_stop_with_their_owners() {
+    assert!(!does_replica_of_old_copy_answer().await);
+    if cfg!(debug_assertions) {
+        tierkv_runtime::instrument::plant_bug(Some("rollback_keeps_term"));
+        assert!(does_replica_of_old_copy_answer().await);
+    }
 }
 
 #[tokio::test(start_paused = true)]
