@@ -8,7 +8,7 @@ use tierkv_format::key::is_request;
 use tierkv_format::ledger::LedgerEntry;
 use tierkv_format::{DroppedPrefix, NamespaceId, OwnedKey, Position, Record};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
-use tierkv_runtime::yield_if_due;
+use tierkv_runtime::{MemoryPool, Reservation, yield_if_due};
 use tokio::sync::watch;
 
 use crate::error::WriteError;
@@ -16,6 +16,8 @@ use crate::write::{Progress, WriteContext};
 
 /// Beyond this, the records of published batches are dropped, and their deletes are not acknowledged.
 const MAX_PUBLISHED_BYTES: usize = 64 << 20;
+/// The journal takes at most the write queue's memory divided by this, so that other writes continue.
+const POOL_SHARE_DIVISOR: usize = 4;
 /// A record's entry in the map, and its key's allocation.
 const RECORD_OVERHEAD_BYTES: usize = 160;
 
@@ -168,12 +170,12 @@ impl Queue {
     }
 
     /// Moves the batches that are published by now. `total_bytes` counts those of all queues.
-    fn advance(&mut self, total_bytes: &mut usize) {
+    fn advance(&mut self, total_bytes: &mut usize, max_bytes: usize) {
         while let Some(result) = (self.unpublished.front())
             .and_then(|changes| self.progress.get_batch_result(changes.last_batch))
             && let Some(changes) = self.unpublished.pop_front()
         {
-            if result.is_ok() && *total_bytes < MAX_PUBLISHED_BYTES {
+            if result.is_ok() && *total_bytes < max_bytes {
                 let published = self.published.get_or_insert_default();
                 *total_bytes -= published.byte_count;
                 published.append(changes);
@@ -197,15 +199,49 @@ impl Queue {
     }
 }
 
-#[derive(Default)]
 pub(super) struct JournalQueues {
     queues: BTreeMap<QueueId, Queue>,
     published_bytes: usize,
+    /// The `published_bytes` that the current upload has taken.
+    upload_bytes: usize,
+    /// The write queue's memory, and the part of it that these two use.
+    pool: MemoryPool,
+    reservation: Reservation,
     /// The last upload failed, so no reply waits for the next.
     is_failing: bool,
 }
 
 impl JournalQueues {
+    pub fn new(pool: MemoryPool) -> Self {
+        Self {
+            queues: BTreeMap::new(),
+            published_bytes: 0,
+            upload_bytes: 0,
+            reservation: pool.force_reserve(0),
+            pool,
+            is_failing: false,
+        }
+    }
+
+    fn get_max_reserved_bytes(&self) -> usize {
+        self.pool.get_limit_bytes() / POOL_SHARE_DIVISOR
+    }
+
+    /// While uploads succeed, the records leave soon, and dropping any would fail their deletes.
+    fn get_max_published_bytes(&self) -> usize {
+        match self.is_failing && !is_bug_planted("journal_ignores_memory_limit") {
+            true => MAX_PUBLISHED_BYTES.min(self.get_max_reserved_bytes() / 2),
+            false => MAX_PUBLISHED_BYTES,
+        }
+    }
+
+    fn update_reservation(&mut self) {
+        let required = self.get_max_reserved_bytes().min(self.published_bytes + self.upload_bytes);
+        let reserved = self.reservation.get_byte_count();
+        self.reservation.force_grow(required.saturating_sub(reserved));
+        self.reservation.shrink(reserved.saturating_sub(required));
+    }
+
     pub fn get_published_bytes(&self) -> usize {
         self.published_bytes
     }
@@ -234,10 +270,11 @@ impl JournalQueues {
     pub fn add_entry(&mut self, id: QueueId, entry: JournalEntry, clock_ms: u64) -> JournalWait {
         // The upload of a visible batch may have begun without this entry.
         let is_open = |queue: &&mut Queue| entry.batch > queue.progress.get_visible_batch();
+        let max_bytes = self.get_max_published_bytes();
         let Some(queue) = self.queues.get_mut(&id).filter(is_open) else {
             return JournalWait::Failed;
         };
-        queue.advance(&mut self.published_bytes);
+        queue.advance(&mut self.published_bytes, max_bytes);
         if queue.unpublished.back().is_none_or(|changes| changes.last_batch < entry.batch) {
             queue.unpublished.push_back(Changes { last_batch: entry.batch, ..Changes::default() });
         }
@@ -257,11 +294,13 @@ impl JournalQueues {
             changes.add_record(record.get_key().to_owned_key(), entry.batch, record);
         }
         queue.last_batch = entry.batch;
-        match self.is_failing {
+        let wait = match self.is_failing {
             _ if is_bug_planted("delete_ignores_journal") => JournalWait::Stored,
             true => JournalWait::Failed,
             false => queue.wait_for_last_batch(),
-        }
+        };
+        self.update_reservation();
+        wait
     }
 
     /// Waits for every entry that the queue has not dropped.
@@ -322,21 +361,23 @@ impl JournalQueues {
 
     /// Returns the content of the next upload. The previous one must have ended.
     pub fn take_published(&mut self) -> Vec<(QueueId, Changes)> {
-        let mut taken = Vec::new();
+        let (mut taken, max_bytes) = (Vec::new(), self.get_max_published_bytes());
         self.queues.retain(|id, queue| {
             let is_fenced = queue.is_fenced();
-            queue.advance(&mut self.published_bytes);
+            queue.advance(&mut self.published_bytes, max_bytes);
             let changes = queue.published.take();
             queue.is_uploading = changes.is_some();
             taken.extend(changes.map(|changes| (*id, changes)));
             !is_fenced || queue.is_uploading
         });
-        self.published_bytes = 0;
+        self.upload_bytes = std::mem::take(&mut self.published_bytes);
+        self.update_reservation();
         taken
     }
 
     pub fn record_upload(&mut self, batches: &[(QueueId, u64)]) {
-        self.is_failing = false;
+        (self.is_failing, self.upload_bytes) = (false, 0);
+        self.update_reservation();
         for (id, batch) in batches {
             if let Some(queue) = self.queues.get_mut(id) {
                 queue.unstored_rows.retain(|_, row_batch| *row_batch > *batch);
@@ -354,13 +395,15 @@ impl JournalQueues {
     /// A former owner keeps no rows for a later upload, because they would delay its namespace's erasure.
     pub fn record_failure(&mut self) {
         self.is_failing = true;
+        let max_bytes = self.get_max_published_bytes();
         self.queues.retain(|_, queue| {
-            queue.advance(&mut self.published_bytes);
+            queue.advance(&mut self.published_bytes, max_bytes);
             queue.fail_waiters();
             let is_fenced = queue.is_fenced();
             let dropped = queue.published.take_if(|_| is_fenced);
             self.published_bytes -= dropped.map_or(0, |changes| changes.byte_count);
             !is_fenced
         });
+        self.update_reservation();
     }
 }

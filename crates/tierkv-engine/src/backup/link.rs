@@ -114,7 +114,7 @@ impl BackupLink {
             write_timeout: engine.config.write_timeout.clone(),
             own_record: Mutex::new(record.clone()),
             stored_revision: Mutex::default(),
-            queues: Mutex::default(),
+            queues: Mutex::new(JournalQueues::new(engine.queue_memory.clone())),
             batch_added: Notify::new(),
             last_attempt_duration: Mutex::default(),
             is_connected: watch::Sender::default(),

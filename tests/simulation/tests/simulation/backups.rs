@@ -790,3 +790,29 @@ fn large_promotion_with_a_wrong_clock_fails_before_it_closes_the_fence() {
         run_one_pass(&world).await.unwrap();
     });
 }
+
+#[test]
+fn journal_takes_a_part_of_the_write_queue_while_the_backup_is_down() {
+    const QUEUE_BYTES: usize = 1 << 20;
+    const VALUE_BYTES: usize = 20_000;
+    let mut parameters = create_parameters(1);
+    parameters.node.engine.write_queue_bytes = QUEUE_BYTES;
+    check_rule("journal_ignores_memory_limit", parameters, |world| async move {
+        let (mut client, _) = start_cluster(&world).await;
+        run_one_pass(&world).await.unwrap();
+        world.backup_backend.set_faults([FaultRule::new(Fault::Unavailable)]);
+        let engine = world.get_process(0).get_node().unwrap().engine.clone();
+        for index in 0..40 {
+            let value = "x".repeat(VALUE_BYTES);
+            run_commands(&mut client, &format!("HSET key{index} a {value} b 1")).await;
+            assert!(is_indeterminate(&mut client, &format!("HDEL key{index} b")).await);
+        }
+        let queued_bytes = engine.get_statistics().backup_queue_bytes as usize;
+        assert!(queued_bytes < QUEUE_BYTES / 8 + 2 * VALUE_BYTES, "{queued_bytes}");
+        let share = engine.get_write_queue_share();
+        assert!((0.125..=0.25).contains(&share), "{share}");
+        world.backup_backend.clear_faults();
+        sleep(30 * SECOND).await;
+        assert_eq!(engine.get_write_queue_share(), 0.0);
+    });
+}
