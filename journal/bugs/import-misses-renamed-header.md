@@ -1,7 +1,7 @@
 # A joined CSV file stored values in the wrong fields
 
 - ID: 0.3/tools-5
-- State: partly fixed
+- State: partly fixed; no fix exists for the rest
 - Found by: an independent model tester of the operator's tools
 - Test: `test_import_refuses_joined_files_with_different_headers` and the expected failure `test_known_bug_import_refuses_a_second_header_with_other_names` in `tests/known_bugs/test_imports.py`
 
@@ -15,8 +15,9 @@ The check for a second header required the same names, byte for byte.
 
 ## Fix
 
-A row stops the import if it has all names in any letter case, or the key column's name and one more. A header that shares only the key's name, or renames that, still looks like data.
+A row stops the import if it has all names in any letter case, or the key column's name and one more. So does a row without a number that has text below a number, if its key is the key column's name, or it has two other names.
+A header with other names throughout has the bytes of a valid row, because cells have no declared type. Refusing all text below a number would stop at each `n/a`.
 
 ## Cost
 
-A data row with two such names needs `--accept-header-permutations`.
+A data row with such names needs `--accept-header-permutations`.

@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 from deployment import Deployment, check_promise
 from tools.launcher import wait_until
 
@@ -31,8 +29,7 @@ def test_bulk_import_fails_or_replaces_an_earlier_write_that_is_still_queued(
     check_promise(status != 0 or value == "imported", f"status 0, and the value is {value}")
 
 
-@pytest.mark.known_bug("0.3/leads-4")
-def test_known_bug_import_that_replaces_concurrent_writes_undoes_no_later_drop(
+def test_import_that_replaces_concurrent_writes_undoes_no_later_drop(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     deployment.create_cluster()

@@ -71,7 +71,15 @@ def test_known_bug_import_of_an_export_keeps_a_moved_member_without_a_snapshot(
     check_promise("moved" in members, f"the import exited with 0, and the two sets hold {members}")
 
 
-@pytest.mark.parametrize("header", ["Key,Limit,Score", "key,limit,risk_score"])
+@pytest.mark.parametrize(
+    "header",
+    [
+        "Key,Limit,Score",
+        "key,limit,risk_score",
+        "card_id,limit,score",
+        "key,credit_limit,risk_score",
+    ],
+)
 def test_import_refuses_joined_files_with_different_headers(
     deployment: Deployment, has_trigger: bool, header: str
 ) -> None:
@@ -85,11 +93,26 @@ def test_import_refuses_joined_files_with_different_headers(
 
 
 @pytest.mark.known_bug("0.3/tools-5")
-@pytest.mark.parametrize("header", ["card_id,limit,score", "key,credit_limit,risk_score"])
 def test_known_bug_import_refuses_a_second_header_with_other_names(
-    deployment: Deployment, has_trigger: bool, header: str
+    deployment: Deployment, has_trigger: bool
 ) -> None:
+    header = "card_id,credit_limit,risk_score"
     test_import_refuses_joined_files_with_different_headers(deployment, has_trigger, header)
+
+
+@pytest.mark.known_bug("0.3/N9")
+def test_known_bug_collection_that_a_trim_empties_in_a_migration_counts_as_trimmed(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    deployment.create_cluster()
+    source, url = start_source(deployment)
+    source.run_checked(("ZADD", "window", 1, "a", 2, "b"))
+    migration = start_migration(deployment, url)
+    source.run_checked(("ZREMRANGEBYSCORE", "window", 0, 2 if has_trigger else 1))
+    migration.send_signal(signal.SIGINT)
+    assert migration.wait(120) == 0
+    [reply] = deployment.retry_commands([("IMPORT", "window", 0, "ACCEPTLOST", "STRING", "older")])
+    check_promise(reply == 0, f"the row of a key without a delete got {reply}")
 
 
 def test_migration_accepts_a_resp3_url(deployment: Deployment, has_trigger: bool) -> None:

@@ -26,11 +26,16 @@ fn fetch_branch_id(owners: &OwnerMap<'_>, slot: u16, batch: u64) -> Result<u64> 
     }
 }
 
-fn check_branch_support(owners: &OwnerMap<'_>, namespace_count: u16) -> Result<()> {
-    match send_expired_rows(owners, namespace_count, |_| (0, "ACCEPTLOST", "BATCH", 0, "BRANCH", 0))
-    {
+/// Fails unless every owner accepts a row with the result of `get_options`, which includes `keyword`.
+pub fn check_option_support<Options: redis::ToRedisArgs>(
+    owners: &OwnerMap<'_>,
+    namespace_count: u16,
+    keyword: &str,
+    get_options: impl Fn(NamespaceId) -> Options + Sync,
+) -> Result<()> {
+    match send_expired_rows(owners, namespace_count, get_options) {
         Err(error) if format!("{error:#}").contains("syntax error") => {
-            bail!("a node does not support IMPORT BRANCH; upgrade all nodes first")
+            bail!("a node does not support IMPORT {keyword}; upgrade all nodes first")
         }
         result => result.context("the cluster refused the import"),
     }
@@ -59,7 +64,8 @@ pub fn check_branches(
         Some((snapshot.namespace, snapshot.last_batch, snapshot.branch_id?))
     }));
     if !branches.is_empty() {
-        check_branch_support(owners, namespace_count)?;
+        let get_options = |_| (0, "ACCEPTLOST", "BATCH", 0, "BRANCH", 0);
+        check_option_support(owners, namespace_count, "BRANCH", get_options)?;
     }
     let slot_map = SlotMap::new(namespace_count);
     run_in_parallel(

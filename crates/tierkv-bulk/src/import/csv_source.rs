@@ -112,6 +112,32 @@ fn is_other_header(record: &ByteRecord, header: &ByteRecord, key_name: &str) -> 
         && !list_names(record).eq(list_names(header))
 }
 
+fn is_number(cell: &[u8]) -> bool {
+    str::from_utf8(cell).is_ok_and(|text| text.parse::<f64>().is_ok())
+}
+
+/// Returns whether `record` may be a header that renames most columns. It then has no number, text
+/// below a number of `previous_row`, and two names of `header`, or `key_name` as its key.
+fn is_renamed_header(
+    record: &ByteRecord,
+    previous_row: &ByteRecord,
+    header: &ByteRecord,
+    key_name: &str,
+) -> bool {
+    let is_key_name = |(name, cell): (&[u8], &[u8])| {
+        name == key_name.as_bytes() && cell.eq_ignore_ascii_case(name)
+    };
+    let is_in_record = |name: &&[u8]| {
+        !name.is_empty() && list_names(record).any(|cell| cell.eq_ignore_ascii_case(name))
+    };
+    let is_below_number = |(cell, above): (&[u8], &[u8])| !cell.is_empty() && is_number(above);
+    !list_names(record).any(is_number)
+        && list_names(record).zip(list_names(previous_row)).any(is_below_number)
+        && (list_names(header).zip(list_names(record)).any(is_key_name)
+            || list_names(header).filter(is_in_record).nth(1).is_some())
+        && !list_names(record).eq(list_names(header))
+}
+
 struct Dialect<'a> {
     delimiter: u8,
     is_quoted: bool,
@@ -219,7 +245,8 @@ pub fn read_csv(
             line: 1,
             is_after_carriage_return: false,
         });
-    let (mut record, mut table) = (ByteRecord::new(), None);
+    let (mut record, mut previous_row, mut table) = (ByteRecord::new(), ByteRecord::new(), None);
+    let key_name = mapping.key_column[0].trim();
     while reader.read_byte_record(&mut record)? {
         let offset = reader.position().byte();
         let (line, text) = reader.get_mut().take_record(offset);
@@ -241,7 +268,8 @@ pub fn read_csv(
         };
         // Skipping it would put the values of all later rows into the wrong fields.
         ensure!(
-            !is_other_header(&record, header, options.mapping.key_column[0].trim())
+            !(is_other_header(&record, header, key_name)
+                || is_renamed_header(&record, &previous_row, header, key_name))
                 || (options.accept_header_permutations && !text.starts_with(BYTE_ORDER_MARK)),
             "line {line}: the row is a header with another order or other names of the columns; \
              pass joined files one by one, or --accept-header-permutations if the row is data"
@@ -254,6 +282,7 @@ pub fn read_csv(
             let bytes = if dialect.is_padded { record[index].trim_ascii() } else { &record[index] };
             (bytes != null_text).then_some(Cell { bytes, cell_type: CellType::Untyped })
         })?;
+        std::mem::swap(&mut record, &mut previous_row);
     }
     ensure!(table.is_some(), "the file is empty");
     Ok(())

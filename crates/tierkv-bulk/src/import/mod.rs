@@ -81,7 +81,7 @@ fn read_chunks(
     let (chunk_sender, chunks) = sync_channel(0);
     let mut builder = ChunkBuilder::new(id, options.list_filter_keywords(), encoder, chunk_sender);
     builder.restore_erased_keys(restore_before_ms);
-    if !options.replace_concurrent_writes {
+    if options.needs_job() {
         builder.keep_concurrent_writes();
     }
     let mut mapper = RowMapper::new(builder, &options.mapping, id.start_ms);
@@ -137,16 +137,12 @@ pub fn import_files(
     let mut state = ImportState::open(options, &target, None)?;
     state.check_locations(&sources.list_locations(options)?)?;
     let (is_resumed, job_id) = (state.is_started, state.id.get_tracked_job_id());
-    let tracker = (!options.replace_concurrent_writes)
+    let tracker = options
+        .needs_job()
         .then(|| OwnerClient::new(connect, address, generations::fetch_slot_map(&sender.owners)?))
         .transpose()?;
     let result = (tracker.iter())
         .try_for_each(|tracker| ensure_write_tracking(tracker, options, &mut state))
-        .and_then(|()| match tracker.is_none() && options.undo_flushall {
-            // Without a job, no owner knows which drops follow the start.
-            true => state.check_generations(&sender.owners, options),
-            false => Ok(()),
-        })
         .and_then(|()| tokio::runtime::Handle::current().block_on(sources.copy_sources()))
         .and_then(|()| send_files(options, &target, &mut sender, &mut state));
     let is_unavailable = |error: &anyhow::Error| {
@@ -240,6 +236,15 @@ fn send_files(
             state.get_namespace_count(),
             source_time_ms,
             &source_time::list_source_batches(&files),
+        )?;
+    }
+    if options.overwrites_in_job() {
+        let get_options = |_| (0, "ACCEPTLOST", "OVERWRITE");
+        branches::check_option_support(
+            &sender.owners,
+            state.get_namespace_count(),
+            "OVERWRITE",
+            get_options,
         )?;
     }
     let slot_map = SlotMap::new(state.get_namespace_count());

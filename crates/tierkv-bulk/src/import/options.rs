@@ -98,8 +98,8 @@ pub struct ImportOptions {
     /// Import an export without a manifest, as tierkv 0.1.0 wrote. Missing or damaged files go unnoticed
     #[arg(long)]
     pub(super) accept_unverified_export: bool,
-    /// Import a CSV or TSV row that has all of the header's names, or the key's and another [default:
-    /// stop, because it may be the header of a joined file]
+    /// Import a CSV or TSV row that has names of the header's columns [default: stop, because it may be
+    /// the header of a joined file]
     #[arg(long)]
     pub(super) accept_header_permutations: bool,
     /// Records the progress, so that the same command resumes an interrupted import
@@ -137,11 +137,22 @@ impl ImportOptions {
         &self.mapping.key_prefix
     }
 
+    /// Returns whether the owners record the start of the import, and the writes since (L9).
+    pub(super) fn needs_job(&self) -> bool {
+        !self.replace_concurrent_writes || self.undo_flushall
+    }
+
+    /// Returns whether the rows have a job only so that they undo no later FLUSHALL or drop.
+    pub(super) fn overwrites_in_job(&self) -> bool {
+        self.replace_concurrent_writes && self.needs_job()
+    }
+
     /// Returns the options of IMPORT that relax its filter.
     pub(super) fn list_filter_keywords(&self) -> Vec<&'static [u8]> {
         let keywords = [
             self.accept_lost_deletes.then_some("ACCEPTLOST"),
             self.undo_flushall.then_some("IGNOREFLUSH"),
+            self.overwrites_in_job().then_some("OVERWRITE"),
         ];
         keywords.into_iter().flatten().map(str::as_bytes).collect()
     }

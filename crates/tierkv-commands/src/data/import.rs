@@ -77,6 +77,8 @@ pub struct ImportRow<'a> {
     pub branch_id: u64,
     /// The import since whose start no write may be replaced.
     pub job_id: Option<u64>,
+    /// The row replaces those writes anyway.
+    pub overwrites: bool,
     pub accepts_lost_deletes: bool,
     pub ignores_flushall: bool,
     /// The time before which an ERASE is ignored.
@@ -162,7 +164,7 @@ impl<'a> ImportRow<'a> {
         let (mut source_id, mut mirrored_deletes) =
             (MIRROR_IDS.start, MirroredDeletes::LastingData);
         let (mut trusts_source, mut branch_id, mut job_id) = (false, 0, None);
-        let (mut migration_id, mut restore_before_ms) = (None, None);
+        let (mut migration_id, mut restore_before_ms, mut overwrites) = (None, None, false);
         let mode = loop {
             let keyword = take_arguments(&mut rest, 1)?.get(0);
             let is_keyword = |name: &str| keyword.eq_ignore_ascii_case(name.as_bytes());
@@ -202,6 +204,8 @@ impl<'a> ImportRow<'a> {
                 branch_id = take_unsigned(&mut rest)?;
             } else if is_keyword("job") {
                 job_id = Some(take_unsigned(&mut rest)?);
+            } else if is_keyword("overwrite") {
+                overwrites = true;
             } else if is_keyword("encoded") {
                 is_encoded = true;
             } else if is_keyword("fieldpxat") {
@@ -239,6 +243,7 @@ impl<'a> ImportRow<'a> {
             source_batch,
             branch_id,
             job_id,
+            overwrites,
             accepts_lost_deletes,
             ignores_flushall,
             restore_before_ms,

@@ -105,6 +105,7 @@ fn import_row(
     match (filter, row.mirror_id) {
         (RowFilter::Keep { dropped_indexes }, _)
             if is_written
+                && !row.overwrites
                 && row.may_replace_data(keyspace, &dropped_indexes, may_have_expired)? =>
         {
             Ok(ImportOutcome::Withheld)

@@ -142,6 +142,17 @@ fn undo_flushall_undoes_no_drop_or_flushall_after_the_start() {
 }
 
 #[test]
+fn undo_flushall_replaces_concurrent_writes_on_request() {
+    let (mut fixture, text) = (Fixture::start(), "key,v\nhash,imported\n");
+    let options = " --undo-flushall --replace-concurrent-writes";
+    let (code, errors) = run_plain_import_after(&mut fixture, options, text, |fixture| {
+        fixture.run_command("HSET hash v written");
+    });
+    assert_eq!(code, Some(0), "{errors}");
+    fixture.assert_hash("hash", "v=imported");
+}
+
+#[test]
 fn undo_flushall_undoes_no_drop_or_flushall_before_its_first_step() {
     let fixture = Fixture::start();
     fixture.write_file("rows.csv", "key,v\nkey,imported\n");
