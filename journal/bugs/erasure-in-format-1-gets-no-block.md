@@ -15,4 +15,10 @@ Format 1 has no ledger entry, from which the upgrade could build the block.
 
 ## Fix
 
-Not tried. Repeat those erasures after the upgrade.
+None keeps the other promises. In format 1, a node of 0.1.0 may take the namespace at any time:
+
+- It stores an `ERASE` as a plain tombstone, which a merge discards. So whatever this release records, the upgrade cannot know all erased keys.
+- It cannot read a ledger record, so this release must write none.
+- Refusing `ERASE` until the upgrade would stop erasure in a rolling upgrade. Counting all keys as possibly erased (B7) would refuse every new key for `erase_block`.
+
+`tierkv upgrade` from format 1 now tells the operator to erase those keys again.

@@ -1,9 +1,9 @@
 # `tierkv configure` of 0.2.0 removes a stored `erase_block`
 
 - ID: 0.3/operator-11
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: none, because it needs a binary of 0.2.0
+- Test: `upgrade_restores_the_erase_block_that_an_earlier_tool_has_dropped` in `crates/tierkv-admin/tests/admin/before_upgrade.rs`
 
 ## Symptom
 
@@ -15,4 +15,8 @@ The upgrade's first step set `erase_block`. Before `tierkv upgrade`, the tool of
 
 ## Fix
 
-Not tried. Check the settings with `tierkv configure` after the upgrade.
+Before the erase blocks start, `configure --erase-block` also leaves the value in the name of an object under `upgrade/`. `upgrade` stores it again if the record has none.
+
+## Cost
+
+One small object for each such command.

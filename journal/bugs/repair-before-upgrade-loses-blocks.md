@@ -1,9 +1,9 @@
 # Erasures that a repair dropped before `upgrade` got no block
 
 - ID: 0.3/tools-7
-- State: partly fixed
+- State: fixed
 - Found by: an independent model tester of 0.3.0
-- Test: `erasure_that_a_repair_drops_before_the_upgrade_blocks_after_it` in `crates/tierkv-admin/tests/admin/before_upgrade.rs`
+- Test: `erasure_that_a_repair_drops_before_the_upgrade_blocks_after_it` and `upgrade_is_refused_although_an_earlier_owner_has_dropped_the_lost_ranges` in `crates/tierkv-admin/tests/admin/before_upgrade.rs`
 
 ## Symptom
 
@@ -16,7 +16,7 @@ The repair recorded lost erasures only if erase blocks were enabled, although ea
 ## Fix
 
 It records them in every format with a ledger (B7), and the plan says so.
-If a node of 0.2.0 serves between the repair and `upgrade`, it drops that record, and the erased keys still take writes. No test has this case, which needs that release's binary.
+A node of 0.2.0 drops that record from the manifest, so the repair also leaves an object under `upgrade/`, which `upgrade` reads. A repair by the tool of 0.2.0 leaves neither.
 
 ## Cost
 

@@ -21,6 +21,7 @@ mod restore;
 mod snapshots;
 mod streams;
 mod upgrade_check;
+mod upgrade_markers;
 mod verify;
 
 use std::sync::Arc;

@@ -57,7 +57,8 @@ pub use lost_watches::LostWatches;
 pub use membership::{
     ExitPolicy, Incarnation, LinkIdentity, LinkPeer, LinkSupport, NodeState, UpgradeError,
     ensure_no_node_runs, ensure_replacement_registered, forget_all_processes, forget_former_caches,
-    forget_former_processes, forget_node, list_node_addresses, upgrade_cluster, wait_for_settings,
+    forget_former_processes, forget_node, list_corrupt_registrations, list_node_addresses,
+    upgrade_cluster, wait_for_settings,
 };
 pub use ownership::{PeerRoute, ReplicaRoute};
 pub use statistics::ClusterStatistics;

@@ -35,7 +35,7 @@ pub(crate) async fn retry_step<T, F: Future<Output = Result<T>>>(
 }
 
 /// Creates an immutable object, or overwrites its damaged upload. A delete instead could apply much later.
-pub(super) async fn store_object(store: &Store, key: &str, bytes: Bytes) -> Result<()> {
+pub(crate) async fn store_object(store: &Store, key: &str, bytes: Bytes) -> Result<()> {
     for _ in 0..MAX_ATTEMPT_COUNT {
         match store.create(key, bytes.clone(), Priority::Compaction).await {
             Err(StoreError::Damaged { .. }) => {}
@@ -123,7 +123,7 @@ pub(super) async fn replace_object<T: BackupObject>(
     bail!("{MAX_ATTEMPT_COUNT} uploads of {key} failed")
 }
 
-pub(super) async fn delete_objects(
+pub(crate) async fn delete_objects(
     store: &Store,
     keys: impl IntoIterator<Item = String>,
 ) -> Result<()> {

@@ -135,6 +135,9 @@ impl Admin {
         }
         if options.ends_erase_blocks {
             manifest.lost_erasures.clear();
+            self.delete_lost_erasures(&plan.lost_erasure_markers).await?;
+        } else if options.drops_damaged && plan.may_lose_erasures {
+            self.save_lost_erasures(namespace, now_ms).await?;
         }
         // The repaired runs need another erasure merge, and may lack entries of the deletion ledger.
         manifest.erasure_progress = None;

@@ -31,7 +31,9 @@ fn is_index_complete(manifest: &Manifest) -> bool {
 impl NamespacePlan {
     pub(super) fn ends_recorded_blocks(&self, options: &RepairOptions) -> bool {
         options.ends_erase_blocks
-            && self.base.as_ref().is_some_and(|base| !base.lost_erasures.is_empty())
+            && self.base.as_ref().is_some_and(|base| {
+                !base.lost_erasures.is_empty() || !self.lost_erasure_markers.is_empty()
+            })
     }
 
     pub(super) fn describe_block_step(&self, options: &RepairOptions) -> Option<String> {

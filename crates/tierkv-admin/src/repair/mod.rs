@@ -90,6 +90,8 @@ struct NamespacePlan {
     clock_lead_ms: Option<u64>,
     /// Dropping the damage may lose every record of an ERASE.
     may_lose_erasures: bool,
+    /// Those of earlier repairs, whose ranges an owner of 0.2.0 may have removed from the manifest.
+    lost_erasure_markers: Vec<crate::upgrade_markers::Marker>,
 }
 
 impl NamespacePlan {
@@ -440,6 +442,7 @@ impl Admin {
             damage_bounds: verification.damage_bounds.clone(),
             clock_lead_ms: None,
             may_lose_erasures: false,
+            lost_erasure_markers: Vec::new(),
         };
         let Some(salvaged) = salvaged else { return Ok(plan) };
         let base = &Arc::new(salvaged.manifest);
@@ -571,7 +574,11 @@ impl Admin {
             !options.drops_damaged || !options.namespaces.is_empty(),
             "--drop-damaged deletes data, so it needs an explicit --namespace"
         );
-        let namespaces = self.plan_namespaces(&options).await?;
+        let mut namespaces = self.plan_namespaces(&options).await?;
+        for marker in self.list_lost_erasures().await? {
+            let plan = namespaces.iter_mut().find(|plan| u64::from(plan.namespace) == marker.0);
+            plan.into_iter().for_each(|plan| plan.lost_erasure_markers.push(marker));
+        }
         let mut lost_streams = match namespaces.iter().any(|plan| plan.is_rollback(&options)) {
             true => self.list_streams_with_data().await?,
             false => BTreeMap::new(),

@@ -1,8 +1,10 @@
 //! Damage in a format that has a ledger, but no erase blocks.
 
 use tierkv_admin::{Admin, RepairOptions};
-use tierkv_engine::ClusterSettings;
-use tierkv_format::{Feature, FeatureSet};
+use tierkv_engine::{ClusterSettings, update_cluster_record};
+use tierkv_format::id::get_manifest_key;
+use tierkv_format::{ClusterRecord, Feature, FeatureSet, Manifest};
+use tierkv_runtime::instrument::plant_bug;
 
 use crate::bucket::{Bucket, create_options};
 
@@ -68,5 +70,40 @@ async fn upgrade_is_refused_until_the_blocks_of_dropped_erasures_end() {
             tokio::time::advance(ClusterSettings::default().erase_block * 2).await;
         }
         admin.check_upgrade(FeatureSet::STABLE).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn upgrade_is_refused_although_an_earlier_owner_has_dropped_the_lost_ranges() {
+    for bug in [None, Some("upgrade_has_no_markers")] {
+        plant_bug(bug);
+        let bucket = create_bucket_with_lost_erasure().await;
+        let admin = open_earlier_format(&bucket).await;
+        admin.apply_repair(&admin.plan_repair(create_options(true)).await.unwrap()).await.unwrap();
+        for key in [0, 1].map(|index| get_manifest_key(0, index)) {
+            let stored = Manifest::from_bytes(&bucket.backend.read_object(&key).unwrap().bytes);
+            let manifest = Manifest { lost_erasures: Vec::new(), ..stored.unwrap() };
+            bucket.backend.write_object(&key, manifest.to_bytes());
+        }
+        assert_eq!(admin.check_upgrade(FeatureSet::STABLE).await.is_ok(), bug.is_some());
+        let options = RepairOptions { ends_erase_blocks: true, ..create_options(false) };
+        admin.apply_repair(&admin.plan_repair(options).await.unwrap()).await.unwrap();
+        admin.check_upgrade(FeatureSet::STABLE).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn upgrade_restores_the_erase_block_that_an_earlier_tool_has_dropped() {
+    for (bug, expected) in [(None, Some(5)), (Some("upgrade_has_no_markers"), None)] {
+        plant_bug(bug);
+        let bucket = Bucket::create().await;
+        for block_ms in [Some(9), Some(5), None] {
+            let Admin { env, store, .. } = bucket.open_admin().await;
+            let change = |record: &mut ClusterRecord| record.settings.erase_block_ms = block_ms;
+            update_cluster_record(&env, &store, change).await.unwrap();
+            open_earlier_format(&bucket).await.save_erase_block().await.unwrap();
+        }
+        open_earlier_format(&bucket).await.restore_erase_block().await.unwrap();
+        assert_eq!(bucket.open_admin().await.cluster_record.settings.erase_block_ms, expected);
     }
 }

@@ -19,6 +19,7 @@ mod member;
 mod other_bucket;
 mod peer_challenge;
 mod registration;
+mod registration_check;
 mod registration_lease;
 mod registration_loss;
 mod registration_watch;
@@ -54,6 +55,7 @@ pub(crate) use self::member::Member;
 pub use self::member::NodeState;
 pub(crate) use self::other_bucket::{LastProcess, has_served_other_bucket};
 pub(crate) use self::registration::Registration;
+pub use self::registration_check::list_corrupt_registrations;
 pub(crate) use self::registration_lease::READ_VALIDITY;
 pub(crate) use self::registration_watch::{
     StopHandler, poll_registration, renew_registration, rewrite_registration_on_request,

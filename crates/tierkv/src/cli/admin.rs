@@ -93,6 +93,12 @@ pub async fn run_verify(args: VerifyArgs) -> Result<()> {
     admin.verify_unnamed_objects().await?;
     let damaged_count = report.count_damaged_objects();
     ensure!(damaged_count == 0, "damaged objects: {damaged_count}; see `tierkv repair`");
+    let node_ids = tierkv_cluster::list_corrupt_registrations(&admin.store).await?;
+    ensure!(
+        node_ids.is_empty(),
+        "the registration of {} is corrupt; if that persists, stop the node and run `tierkv node forget` with `--exited`",
+        node_ids.join(" and ")
+    );
     Ok(())
 }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use tierkv_admin::Admin;
 use tierkv_cluster::wait_for_settings;
 use tierkv_engine::{
     ClusterSettings, SnapshotSchedule, read_cluster_record, update_cluster_record,
@@ -117,6 +118,10 @@ pub async fn run_configure(args: ConfigureArgs) -> Result<()> {
     if changes != StoredSettings::default() {
         let apply = |record: &mut ClusterRecord| record.settings = changes.or(&record.settings);
         record = update_cluster_record(&env, &store, apply).await?;
+    }
+    if changes.erase_block_ms.is_some() {
+        let (store, cluster_record) = (store.clone(), record.clone());
+        Admin { env, store, cluster_record, ledger_key: None }.save_erase_block().await?;
     }
     // These decide the outcome of a request, which a later adoption cannot change.
     if record.features.contains(Feature::EraseBlocks)

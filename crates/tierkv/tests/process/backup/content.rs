@@ -231,6 +231,19 @@ fn verify_reads_the_scripts_of_a_cluster() {
 }
 
 #[test]
+fn verify_reads_the_registrations() {
+    let mut cluster = Cluster::start(1, 1, "");
+    cluster.stop_node(0);
+    run_to_success(&mut cluster.store.create_command(&["verify"]));
+    corrupt_object(&cluster.store, "nodes/node0");
+    let error = run_to_last_error(&mut cluster.store.create_command(&["verify"]));
+    assert!(error.contains("the registration of node0 is corrupt"), "{error}");
+    let arguments = ["node", "forget", "node0", "--exited"];
+    run_to_success(&mut cluster.store.create_command(&arguments));
+    run_to_success(&mut cluster.store.create_command(&["verify"]));
+}
+
+#[test]
 fn verify_reads_the_fence() {
     let (_cluster, target, _) = start_with_backup("");
     corrupt_object(&target, "backup/fence");
