@@ -197,6 +197,25 @@ def test_known_bug_loss_of_the_last_journal_object_is_detected(
     check_delete_holds(deployment, backup, has_trigger)
 
 
+@pytest.mark.known_bug("0.3/tools2-3")
+def test_known_bug_promotion_applies_no_transaction_in_part(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    _, backup = start_with_backup(deployment)
+    keys = ["{a}debit", "{a}credit"]
+    deployment.retry_commands([("HSET", key, "balance", 100, "note", "text") for key in keys])
+    run_pass(deployment, backup)
+    transfer = [
+        ("HINCRBY", key, "balance", amount) for key, amount in zip(keys, (-30, 30), strict=True)
+    ]
+    deployment.connect().run_transaction(transfer)
+    if has_trigger:
+        deployment.retry_commands([("HDEL", keys[0], "note")])
+    assert try_promotion(deployment, backup, "--accept-lost-writes")
+    balances = deployment.retry_commands([("HGET", key, "balance") for key in keys])
+    check_promise(sum(map(int, balances)) == 200, f"the balances are {balances}")
+
+
 def check_forgotten_backup(
     deployment: Deployment, has_trigger: bool, survivor: Literal["node", "bucket"] | None
 ) -> None:

@@ -29,9 +29,9 @@ fn ensure_no_problems(problems: &[String]) -> Result<()> {
 impl Backup {
     /// Copies the source's published state, and fails if the last pass would. It keeps the journal.
     async fn prepare_last_pass(self: &Arc<Self>, report_progress: impl Fn(usize)) -> Result<()> {
-        let PassStart { journal_keys, problems, .. } = retry_step(|| self.start_pass()).await?;
+        let PassStart { journal, problems, .. } = retry_step(|| self.start_pass()).await?;
         ensure_no_problems(&problems)?;
-        self.copy_namespaces(report_progress).await?;
+        self.copy_namespaces(&journal, report_progress).await?;
         let reader = &LogReader::for_many_namespaces(&self.source.store, Priority::Warmup);
         let read_head = |namespace| {
             retry_step(move || async move {
@@ -42,7 +42,7 @@ impl Backup {
         let heads = run_phase(count, CONCURRENT_NAMESPACE_COUNT, drop, read_head).await?;
         let heads = Vec::from_iter(heads.into_values());
         let journal =
-            JournalComparison::read_objects(&self.copy.store, self.id, &journal_keys, &heads);
+            JournalComparison::read_objects(&self.copy.store, self.id, &journal.keys, &heads);
         let journal = journal.await?;
         ensure_no_problems(&journal.list_problems())?;
         journal.ensure_copied()

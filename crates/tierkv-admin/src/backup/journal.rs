@@ -8,6 +8,7 @@ use tierkv_format::backup::{BackupFence, FENCE_KEY, Journal, JournalSection};
 use tierkv_format::{Manifest, NamespaceId};
 use tierkv_runtime::instrument::is_bug_planted;
 use tierkv_store::{ListedName, Priority, Store, StoreError};
+use tokio::sync::OnceCell;
 
 use super::BackupEnded;
 use super::objects::{StoredObject, list_journal, read_object, read_stored_object, retry_step};
@@ -24,34 +25,69 @@ pub(super) fn is_beyond_copy((epoch, batch): Version, copy: &Manifest) -> bool {
     batch > copy.last_batch || epoch > copy.epoch
 }
 
+fn list_batches(section: &JournalSection) -> impl Iterator<Item = u64> {
+    let batches = section.records.iter().map(|record| record.batch);
+    batches.chain(section.clearing_batch).chain(section.last_batch)
+}
+
 /// The sections of one namespace, each of which names its predecessor.
 #[derive(Default)]
 pub(super) struct SectionChain {
     stored: BTreeSet<Version>,
     named: BTreeSet<Version>,
+    /// The first and last batch of each epoch.
+    batch_ranges: BTreeMap<u64, (u64, u64)>,
+    /// The number and batch of each drop.
+    drops: BTreeSet<(u64, u64)>,
 }
 
 impl SectionChain {
     pub fn add_section(&mut self, section: &JournalSection) {
         self.stored.extend(section.last_batch.map(|batch| (section.epoch, batch)));
         self.named.extend(section.previous_batch.map(|batch| (section.epoch, batch)));
+        for batch in list_batches(section) {
+            let (first, last) = self.batch_ranges.entry(section.epoch).or_insert((batch, batch));
+            (*first, *last) = (batch.min(*first), batch.max(*last));
+        }
+        self.drops.extend(section.dropped_prefixes.iter().map(|each| (each.number, each.batch)));
     }
 
-    /// Returns the last version of each lost section that `copy` does not include.
+    /// Returns the first version of each epoch that uses a batch or drop number again. Only a source that
+    /// has lost writes does that, and the order of its deletes against those writes is then unknown.
+    fn list_reused_versions(&self, copy: &Manifest) -> Vec<Version> {
+        let (mut versions, mut used_batch) = (Vec::new(), copy.last_batch);
+        for (epoch, (first, last)) in &self.batch_ranges {
+            if *epoch > copy.epoch && *first <= used_batch {
+                versions.push((*epoch, *first));
+            }
+            used_batch = used_batch.max(*last);
+        }
+        let mut used_number = copy.tree.get_drop_number();
+        for (number, batch) in self.drops.iter().filter(|(_, batch)| *batch > copy.last_batch) {
+            versions.extend((*number <= used_number).then_some((copy.epoch, *batch)));
+            used_number = used_number.max(*number);
+        }
+        versions.retain(|_| !is_bug_planted("promotion_accepts_reused_batches"));
+        versions
+    }
+
+    /// Returns the last version of each lost section that `copy` does not include, and the reused versions.
     pub fn list_gaps(&self, copy: &Manifest) -> Vec<Version> {
         let missing = self.named.difference(&self.stored).copied();
         missing
             .filter(|version| {
                 is_beyond_copy(*version, copy) && !is_bug_planted("journal_gap_is_ignored")
             })
+            .chain(self.list_reused_versions(copy))
             .collect()
     }
 }
 
 pub(super) fn create_gap_error(namespace: NamespaceId) -> BackupEnded {
     BackupEnded(format!(
-        "the journal has lost an object with acknowledged deletes of namespace {namespace}; run \
-         `tierkv backup` if the cluster's bucket still exists, or promote with --accept-lost-deletes"
+        "the journal has lost an object with acknowledged deletes of namespace {namespace}, or has \
+         deletes from after a repair that lost writes; run `tierkv backup` if the cluster's bucket \
+         still exists, or promote with --accept-lost-deletes"
     ))
 }
 
@@ -84,6 +120,53 @@ pub(super) fn read_sections<'a>(
         (key, journal.map(select))
     };
     stream::iter(Vec::from_iter(keys.iter().map(read))).buffer_unordered(CONCURRENT_READ_COUNT)
+}
+
+/// The journal objects that a pass has listed before it read the source.
+pub(super) struct ListedJournal {
+    pub keys: BTreeSet<String>,
+    last_batches: OnceCell<BTreeMap<u32, u64>>,
+}
+
+impl ListedJournal {
+    pub fn new(keys: BTreeSet<String>) -> Self {
+        Self { keys, last_batches: OnceCell::new() }
+    }
+
+    /// Fails if the objects have a batch that `source` lacks. A copy of `source` would then put its later
+    /// deletes before those rows (Z2). Only the first call reads the objects.
+    pub async fn check_source(
+        &self,
+        store: &Store,
+        backup_id: u64,
+        source: &Manifest,
+    ) -> Result<()> {
+        let read_last_batches = || async {
+            let (mut batches, mut reads) =
+                (BTreeMap::new(), read_sections(store, backup_id, &self.keys));
+            while let Some((_, result)) = reads.next().await {
+                let sections = match result {
+                    // The end of the pass reports it.
+                    Err(error) if !error.is::<StoreError>() => continue,
+                    result => result?,
+                };
+                for section in sections {
+                    let last_batch: &mut u64 = batches.entry(section.namespace).or_default();
+                    *last_batch = list_batches(&section).fold(*last_batch, u64::max);
+                }
+            }
+            anyhow::Ok(batches)
+        };
+        let last_batches = self.last_batches.get_or_try_init(read_last_batches).await?;
+        ensure!(
+            last_batches.get(&source.namespace).is_none_or(|batch| *batch <= source.last_batch)
+                || is_bug_planted("pass_copies_source_behind_journal"),
+            "the journal has deletes that the cluster's namespace {} lacks; after a crash, start the \
+             nodes; after a rollback, promote the backup, or destroy and forget it",
+            source.namespace
+        );
+        Ok(())
+    }
 }
 
 /// Journal objects, by their relation to the copies of all namespaces.

@@ -11,6 +11,7 @@ mod objects;
 mod promotion;
 mod registration;
 mod repair;
+mod restore_entries;
 mod scripts;
 mod upload_lease;
 
@@ -24,7 +25,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 pub use forget::{DestructionEvidence, ForgetOutcome};
 use futures::{StreamExt, stream};
-use journal::JournalComparison;
+use journal::{JournalComparison, ListedJournal};
 use namespace::{NamespaceState, NotAnnounced};
 pub(crate) use objects::{delete_objects, retry_step, store_object};
 use objects::{list_journal, read_object, replace_object};
@@ -104,7 +105,7 @@ pub struct PassSummary {
 
 struct PassStart {
     start_ms: u64,
-    journal_keys: BTreeSet<String>,
+    journal: Arc<ListedJournal>,
     /// The source's.
     record: ClusterRecord,
     /// See [`PassSummary::problems`].
@@ -158,16 +159,16 @@ impl Backup {
         report_progress: impl Fn(usize),
     ) -> Result<PassSummary> {
         let former_bytes = self.copied_bytes.load(Relaxed);
-        let PassStart { start_ms, journal_keys, record, mut problems } =
+        let PassStart { start_ms, journal, record, mut problems } =
             retry_step(|| self.start_pass()).await?;
         let settings = ClusterSettings::default().apply_stored(&record.settings);
         let namespaces = tokio::select! {
             biased;
-            namespaces = self.copy_namespaces(report_progress) => namespaces?,
+            namespaces = self.copy_namespaces(&journal, report_progress) => namespaces?,
             never = self.renew_markers() => match never {},
         };
         let progress = BackupProgress { backup_id: self.id, start_ms, is_continuous, namespaces };
-        problems.extend(self.finish_pass(progress, &journal_keys).await?);
+        problems.extend(self.finish_pass(progress, &journal.keys).await?);
         Ok(PassSummary {
             start_ms,
             copied_bytes: self.copied_bytes.load(Relaxed) - former_bytes,
@@ -180,14 +181,14 @@ impl Backup {
     async fn start_pass(&self) -> Result<PassStart> {
         let store = &self.copy.store;
         let start_ms = store.read_validated_time_ms().await?;
-        let journal_keys = list_journal(store).await?;
+        let journal = Arc::new(ListedJournal::new(list_journal(store).await?));
         let script_keys = scripts::list_scripts(store).await?;
         self.check_fence().await?;
         self.read_markers().await?;
         let record = self.source.copy_record(&self.copy.store, self.id).await?;
         self.registered_revision.get_or_init(|| record.backup_revision.unwrap_or(record.revision));
         let problems = self.copy_scripts(&script_keys).await?;
-        Ok(PassStart { start_ms, journal_keys, record, problems })
+        Ok(PassStart { start_ms, journal, record, problems })
     }
 
     /// Fails if the source is an outdated copy (Z9).
@@ -224,6 +225,7 @@ impl Backup {
     /// A namespace that fails does not stop the others.
     async fn copy_namespaces(
         self: &Arc<Self>,
+        journal: &Arc<ListedJournal>,
         report_progress: impl Fn(usize),
     ) -> Result<Vec<NamespaceProgress>> {
         // The namespaces of one stream share their downloads if they run together.
@@ -239,9 +241,9 @@ impl Backup {
         let reader = Arc::new(LogReader::for_many_namespaces(&self.source.store, Priority::Warmup));
         let deadline = Instant::now() + ANNOUNCEMENT_TIMEOUT;
         let start_copy = |(_, namespace): (_, NamespaceId)| {
-            let (backup, reader) = (self.clone(), reader.clone());
+            let (backup, reader, journal) = (self.clone(), reader.clone(), journal.clone());
             let task = async move {
-                (namespace, backup.copy_with_retries(namespace, reader, deadline).await)
+                (namespace, backup.copy_with_retries(namespace, reader, &journal, deadline).await)
             };
             self.copy.env.spawn(TaskClass::Background, task)
         };
@@ -269,13 +271,14 @@ impl Backup {
         self: &Arc<Self>,
         namespace: NamespaceId,
         mut reader: Arc<LogReader>,
+        journal: &ListedJournal,
         announcement_deadline: Instant,
     ) -> Result<NamespaceProgress> {
         let mut state = self.namespaces[usize::from(namespace)].lock().await;
         let mut failure_count = 0;
         loop {
             let stored_count = state.stored.len();
-            let copy = self.copy_namespace(namespace, &mut state, &reader);
+            let copy = self.copy_namespace(namespace, &mut state, &reader, journal);
             let error = match Box::pin(copy).await {
                 Ok(progress) => return Ok(progress),
                 Err(error) => error,

@@ -20,6 +20,7 @@ use tierkv_runtime::instrument::is_bug_planted;
 use tierkv_store::{ListedName, Priority, Store};
 use tierkv_tree::{MAX_COMMITTED_JOB_COUNT, Tree};
 
+use super::journal::ListedJournal;
 use super::objects::{delete_objects, download_table, store_object, upload_log};
 use super::upload_lease::{UploadLease, get_merged_before_ms};
 use super::{Backup, BackupEnded, MAX_COPIED_BYTES, SourceState};
@@ -199,6 +200,7 @@ impl Backup {
         namespace: NamespaceId,
         state: &mut NamespaceState,
         reader: &LogReader,
+        journal: &ListedJournal,
     ) -> Result<NamespaceProgress> {
         let lease = UploadLease::start(&self.copy.env);
         let (mut pair, mut source) = self.read_manifests(namespace, reader).await?;
@@ -212,6 +214,16 @@ impl Backup {
         {
             listed = Some(self.list_stored_objects(namespace).await?);
             (pair, source) = self.read_manifests(namespace, reader).await?;
+        }
+        // Only a repair or a takeover follows a loss of writes, and each starts an epoch.
+        if pair.get_newest().is_some_and(|head| head.epoch != source.epoch) {
+            // A cutover's last pass adds the following logs.
+            let is_retiring = *self.source_state.lock() == SourceState::Retiring;
+            let head = match is_retiring {
+                true => &read_head_with_following_logs(reader, namespace).await?,
+                false => &source,
+            };
+            journal.check_source(&self.copy.store, self.id, head).await?;
         }
         state.stream = source.attachments.last().map(|attachment| attachment.stream);
         let mut copy = create_copy(&source);

@@ -19,6 +19,7 @@ use super::journal::{SectionChain, Version, create_gap_error, is_beyond_copy, re
 use super::objects::{
     delete_journal, list_journal, read_object, replace_object, retry_step, upload_log,
 };
+use super::restore_entries::create_restore_entries;
 use super::upload_lease::UploadLease;
 use crate::Admin;
 use crate::manifests::ManifestPair;
@@ -255,6 +256,7 @@ impl Admin {
         let journal_bytes = self.count_journal_bytes().await?;
         let group_count = journal_bytes / MAX_JOURNAL_BYTES + 1;
         let writes_runs = self.should_write_runs(journal_bytes, options);
+        let mut has_written_run = writes_runs;
         let mut done_count = usize::from(count) - copies.len();
         for group in copies.chunks(copies.len().div_ceil(group_count as usize).max(1)) {
             let mut changes = self.read_journal(backup_id, &keys, group).await?;
@@ -272,12 +274,13 @@ impl Admin {
             }));
             let mut publications =
                 stream::iter(publications).buffer_unordered(CONCURRENT_REQUEST_COUNT);
-            while publications.try_next().await?.is_some() {
+            while let Some(has_flushed_log) = publications.try_next().await? {
+                has_written_run |= has_flushed_log;
                 done_count += 1;
                 report_progress("Applying deletes", done_count);
             }
         }
-        if writes_runs {
+        if has_written_run {
             self.wait_for_clock_lead().await;
         }
         Ok(())
@@ -304,13 +307,34 @@ impl Admin {
         Ok(changes)
     }
 
+    /// Keeps the snapshots of `manifest` from undoing what the rows of `changes` show.
+    fn protect_journaled_rows(&self, manifest: &mut Manifest, changes: &mut LaterChanges) {
+        if manifest.tree.barriers.is_empty() || is_bug_planted("promotion_adds_no_restore_entries")
+        {
+            return;
+        }
+        let ledger_key = self.get_ledger_key();
+        let create_entries = |(version, record): &(Version, Record)| {
+            let (version, entries) =
+                (*version, create_restore_entries(&ledger_key, record, version.1));
+            entries.into_iter().map(move |entry| (entry.get_key().to_owned_key(), (version, entry)))
+        };
+        let entries = Vec::from_iter(changes.records.values().flat_map(create_entries));
+        if self.has_ledger_key() {
+            changes.records.extend(entries);
+        } else if let Some(ledger) = manifest.ledger.as_mut().filter(|_| !entries.is_empty()) {
+            ledger.floor_batch = Some(manifest.last_batch);
+        }
+    }
+
+    /// Returns whether it has written a damaged log of `copy` as a run.
     async fn publish_promotion(
         &self,
         copy: &Manifest,
         pair: &ManifestPair,
         mut changes: LaterChanges,
         writes_runs: bool,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let (epoch, batch) = changes.last_version;
         let source_sequence = copy.copy.map_or(0, |copy| copy.source_sequence);
         let mut manifest = Manifest {
@@ -333,21 +357,22 @@ impl Admin {
             manifest.ledger.iter_mut().for_each(|ledger| ledger.floor_ms = None);
             (manifest.erased_before_ms, manifest.erasure_progress) = (0, None);
         }
+        self.protect_journaled_rows(&mut manifest, &mut changes);
+        let (namespace, mut has_damaged_log) = (copy.namespace as NamespaceId, false);
         if let Some((_, last)) = changes.drops.last_key_value() {
             manifest.last_batch = manifest.last_batch.max(last.batch);
             manifest.tree.dropped_prefixes.extend(changes.drops.values().cloned());
             // A drop hides keys only in runs, so the copy's log is written again without them.
-            let logs = std::mem::take(&mut manifest.logs);
-            for log in
-                read_logs(&self.store, copy.namespace as NamespaceId, &logs, Priority::Warmup)
-                    .await?
-            {
-                ensure!(
-                    log.damaged.is_empty(),
-                    "the log of namespace {} is corrupt",
-                    copy.namespace
-                );
-                for record in log.records {
+            let logs = read_logs(&self.store, namespace, &manifest.logs, Priority::Warmup).await?;
+            // Only a run can record damage.
+            has_damaged_log = logs.iter().any(|log| !log.damaged.is_empty());
+            ensure!(
+                !has_damaged_log || self.has_ledger_key(),
+                "the log of namespace {namespace} is damaged, so the promotion needs --ledger-key-file"
+            );
+            if !has_damaged_log {
+                manifest.logs.clear();
+                for record in logs.into_iter().flat_map(|log| log.records) {
                     changes
                         .records
                         .entry(record.get_key().to_owned_key())
@@ -360,29 +385,31 @@ impl Admin {
             manifest.last_batch += 1;
         }
         // Once another promotion has finished, the cluster can erase these rows.
-        let (namespace, records) = (copy.namespace as NamespaceId, changes.list_records());
+        let records = changes.list_records();
         let is_unchanged = || async { Ok(self.read_manifest_pair(namespace).await? == *pair) };
         let lease = UploadLease::start(&self.env);
         ensure!(
-            records.is_empty() || is_unchanged().await?,
+            (records.is_empty() && !has_damaged_log) || is_unchanged().await?,
             "another promotion changed namespace {namespace}"
         );
         let store = lease.limit_uploads(&self.store);
+        let (env, cluster_record) = (self.env.clone(), self.cluster_record.clone());
+        let admin = Self { env, store: store.clone(), cluster_record, ledger_key: self.ledger_key };
         let upload_logs = async {
+            if has_damaged_log {
+                admin.replace_logs_with_run(&mut manifest).await?;
+            }
             for records in split_records(&records) {
                 manifest.last_batch += 1;
                 let log = upload_log(&self.env, &store, &manifest, records).await?;
                 manifest.logs.push(log);
             }
             if writes_runs && !records.is_empty() {
-                let (env, cluster_record) = (self.env.clone(), self.cluster_record.clone());
-                let admin =
-                    Self { env, store: store.clone(), cluster_record, ledger_key: self.ledger_key };
                 admin.replace_logs_with_run(&mut manifest).await?;
             }
             Ok(())
         };
         lease.renew_during(upload_logs, is_unchanged).await?;
-        self.write_pair(namespace, manifest, 2, pair).await
+        self.write_pair(namespace, manifest, 2, pair).await.map(|()| has_damaged_log)
     }
 }

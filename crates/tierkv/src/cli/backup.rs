@@ -72,7 +72,7 @@ pub struct PromoteArgs {
     /// With --accept-lost-writes: accept that the backup has lost table or log objects, whose keys return CORRUPT
     #[arg(long, requires = "accept_lost_writes")]
     accept_damage: bool,
-    /// The ledger key, if the cluster keeps it outside the bucket. Without it, the nodes load the whole journal at their start
+    /// The ledger key, if the cluster keeps it outside the bucket. Without it, snapshots cannot be restored, and the nodes load the whole journal at their start
     #[arg(long, value_name = "FILE")]
     ledger_key_file: Option<PathBuf>,
 }

@@ -1,6 +1,7 @@
 //! Backup and promotion under random faults, and beside ingests, restores, FLUSHALL, erasure and damage.
 
 mod late_uploads;
+mod lost_writes;
 mod sources;
 
 use std::sync::Arc;

@@ -1,0 +1,24 @@
+# A promotion can keep one row of a transaction, and lose the others
+
+- ID: 0.3/tools2-3
+- State: open
+- Found by: an independent model tester of the operator's tools
+- Test: the expected failure `test_known_bug_promotion_applies_no_transaction_in_part` in `tests/known_bugs/test_backups.py`
+
+## Symptom
+
+After the last pass, a transaction moved 30 between two balances, and an `HDEL` then removed another field of one row. After `promote --accept-lost-writes`, the balances were 70 and 100.
+
+## Cause
+
+The journal has the whole row of a delete, with the effects of the earlier transactions whose other rows are lost (Z4).
+
+## Fix
+
+None yet. Each design that was examined breaks another promise; none was built:
+
+- Applying only the removal to the copy's row splits the deleting transaction itself, if that also writes or moves data. Taking its whole rows brings the earlier effects back.
+- Journaling every transaction with several rows, and waiting for that, fails them all while the backup is down. Without the wait, a failover or a full queue loses the entries, and the next delete splits them again.
+- Holding a delete until a pass has copied the earlier transactions of its slot takes 20 s, far beyond `write_timeout`.
+
+`promote --cutover` is not affected.

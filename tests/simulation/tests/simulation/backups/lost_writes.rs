@@ -1,0 +1,115 @@
+//! Promotions after the source, or the backup, has lost writes (Z2, Z6, Z11).
+
+use tierkv_admin::{KeyOutcome, RepairOptions};
+
+use super::*;
+
+fn list_data_keys(world: &World) -> Vec<String> {
+    let is_data =
+        |key: &String| matches!(key.split('/').nth(1), Some("manifest" | "log" | "table"));
+    world.backend.list_keys("").into_iter().filter(is_data).collect()
+}
+
+/// Runs a pass, loses five later HDELs in an accepted rollback, and starts the node again.
+async fn roll_back_deletes(world: &Arc<World>) -> Client {
+    let (mut client, tool) = start_cluster(world).await;
+    run_commands(&mut client, "HSET key holder 1 note 1").await;
+    run_one_pass(world).await.unwrap();
+    sleep(SECOND).await;
+    let read_object = |key: String| (world.backend.read_object(&key).unwrap().bytes, key);
+    let old_objects = Vec::from_iter(list_data_keys(world).into_iter().map(read_object));
+    for _ in 0..5 {
+        run_commands(&mut client, "HDEL key note").await;
+    }
+    world.shut_down_node(0).await;
+    world.monitor.disable();
+    for key in list_data_keys(world) {
+        world.backend.remove_object(&key);
+    }
+    old_objects.into_iter().for_each(|(bytes, key)| world.backend.write_object(&key, bytes));
+    let repair = async {
+        let options = RepairOptions { accepts_rollback: true, ..RepairOptions::default() };
+        tool.admin.apply_repair(&tool.admin.plan_repair(options).await?).await
+    };
+    SendWrapper::new(repair).await.unwrap();
+    world.start_node(0);
+    world.wait_until_converged().await;
+    Client::new(world)
+}
+
+fn create_single_namespace_parameters() -> Parameters {
+    Parameters { namespace_count: 1, ..create_parameters(1) }
+}
+
+#[test]
+fn pass_after_a_rollback_keeps_the_deletes_that_follow_it() {
+    let parameters = create_single_namespace_parameters();
+    check_rule("pass_copies_source_behind_journal", parameters, |world| async move {
+        run_commands(&mut roll_back_deletes(&world).await, "DEL key").await;
+        run_one_pass(&world).await.unwrap_err();
+        let options = PromotionOptions { accepts_lost_deletes: true, ..Default::default() };
+        open_backup(&world).await.unwrap().promote_backup(options, |_, _| ()).await.unwrap();
+        check_promotion(&world, &[("EXISTS key", Reply::Integer(0))]).await;
+    });
+}
+
+#[test]
+fn promotion_refuses_a_journal_that_uses_batch_numbers_again() {
+    let parameters = create_single_namespace_parameters();
+    check_rule("promotion_accepts_reused_batches", parameters, |world| async move {
+        run_commands(&mut roll_back_deletes(&world).await, "DEL key").await;
+        let error = promote_backup(&world).await.unwrap_err();
+        assert!(error.to_string().contains("a repair that lost writes"), "{error:#}");
+    });
+}
+
+#[test]
+fn restore_after_a_promotion_undoes_no_trim_or_move_of_a_journaled_row() {
+    check_rule("promotion_adds_no_restore_entries", create_parameters(1), |world| async move {
+        let (mut client, tool) = start_cluster(&world).await;
+        run_commands(&mut client, "ZADD window 1 a 2 b 3 c; SET {k}old 1; SET other 1").await;
+        let snapshot_id = tool.create_snapshot().await.unwrap();
+        run_commands(&mut client, "SET other 2").await;
+        run_one_pass(&world).await.unwrap();
+        SendWrapper::new(tool.admin.delete_snapshot(&tool, snapshot_id)).await.unwrap();
+        run_commands(&mut client, "ZREMRANGEBYSCORE window 1 1").await;
+        run_commands(&mut client, "ZREM window b; RENAME {k}old {k}new").await;
+        check_promotion(&world, &[("ZCARD window", Reply::Integer(1))]).await;
+        sleep(10 * SECOND).await;
+        let options = RestoreOptions { snapshot_id, ..Default::default() };
+        let admin = open_backup(&world).await.unwrap();
+        let summary = SendWrapper::new(admin.plan_restore(&options, drop)).await.unwrap();
+        let expected = [
+            (KeyOutcome::Restored, 1),
+            (KeyOutcome::Deleted, 1),
+            (KeyOutcome::Moved, 1),
+            (KeyOutcome::Trimmed, 1),
+        ];
+        assert_eq!(summary.key_counts, expected.into());
+    });
+}
+
+#[test]
+fn promotion_applies_a_drop_beside_a_lost_log() {
+    check_scenario(create_single_namespace_parameters(), |world| async move {
+        let (mut client, tool) = start_cluster(&world).await;
+        run_commands(&mut client, "SET t:flushed 1; SET deleted 1").await;
+        tool.create_snapshot().await.unwrap();
+        run_commands(&mut client, "SET t:logged 1; SET lost 1").await;
+        run_one_pass(&world).await.unwrap();
+        run_commands(&mut client, "TIERKV INGEST DROP 0 1 116 58; DEL deleted").await;
+        run_commands(&mut client, "HSET t:later a 1 b 1; HDEL t:later a").await;
+        world.backup_backend.remove_object(&world.backup_backend.list_keys("/log/")[0]);
+        let options = PromotionOptions { accepts_damage: true, ..Default::default() };
+        open_backup(&world).await.unwrap().promote_backup(options, |_, _| ()).await.unwrap();
+        let expected = [("t:flushed", 0), ("t:logged", 0), ("deleted", 0), ("t:later", 1)];
+        let mut node = PromotedNode::start(&world);
+        for (key, count) in expected {
+            assert_eq!(
+                node.run_command(&format!("EXISTS {key}")).await,
+                Reply::Integer(count),
+                "{key}"
+            );
+        }
+    });
+}
