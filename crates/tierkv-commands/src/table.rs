@@ -203,7 +203,7 @@ define_commands! {
         FlushDb      "flushdb"      -1, Server, Admin,      None,  0;
         Once         "once"         -3, Server, Write,      First, 0;
         Erase        "erase"        -2, Server, Write,      All,   BLIND;
-        Erasure      "erasure"       3, Server, Read,       First, 0;
+        Erasure      "erasure"      -3, Server, Read,       First, 0;
         Import       "import"       -4, Server, Write,      First, GROWS;
     }
     "scripting" {

@@ -52,6 +52,17 @@ pub struct Term {
     pub witnesses: Vec<NamedProcess>,
 }
 
+/// What a repeated repair can no longer derive from a manifest, because the first one has raised its clock.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, prost::Message)]
+pub struct AcceptedRollback {
+    /// That of the repaired manifest. The record means nothing in a later epoch.
+    #[prost(uint64, tag = "1")]
+    pub epoch: u64,
+    /// The manifest may lack the deletes since this time.
+    #[prost(uint64, tag = "2")]
+    pub complete_until_ms: u64,
+}
+
 /// One group commit that is not yet in a sorted run, or a merged log of several (M5).
 #[derive(Clone, PartialEq, Eq, Serialize, prost::Message)]
 pub struct LogEntry {
@@ -188,6 +199,9 @@ pub struct Manifest {
     /// Where a repair may have dropped both records of an ERASE (B7).
     #[prost(message, repeated, tag = "71")]
     pub lost_erasures: Vec<LostRange>,
+    #[prost(message, optional, tag = "72")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub accepted_rollback: Option<AcceptedRollback>,
     /// Each delete that this manifest and its stream lack is journaled to this backup, unless it is 0 (Z1).
     #[prost(fixed64, tag = "80")]
     pub backup_id: u64,

@@ -127,6 +127,7 @@ pub fn list_cases() -> Vec<Case> {
             AcceptOtherStoppedProcess,
             RestoreAfterDeadline,
             AcceptLateRestoration,
+            ReplaceLaterDamage,
         ]
     }));
     cases.extend(list_small_cases("admission", admission::Admission, {

@@ -22,6 +22,7 @@ pub enum Defect {
     AcceptOtherStoppedProcess,
     RestoreAfterDeadline,
     AcceptLateRestoration,
+    ReplaceLaterDamage,
 }
 
 #[derive(Clone, Copy)]
@@ -147,6 +148,19 @@ impl Forgetting {
             || (is_same_process
                 && latest.open_challenge.is_some()
                 && self.has_defect(Defect::AcceptOtherChallenge));
+        // The heads name each later process that can confirm a read.
+        let has_later_process =
+            state.processes.iter().skip(challenged.process_index + 1).any(Option::is_some);
+        if wait == 0
+            && (!has_later_process || self.has_defect(Defect::ReplaceLaterDamage))
+            && !is_same_process
+        {
+            steps.add(
+                ENVIRONMENT,
+                "a later record is torn, and the command replaces it",
+                |state| state.is_forgotten = true,
+            );
+        }
         if wait == 0 && is_unanswered {
             steps.add(ENVIRONMENT, "the command forgets the node", |state| {
                 state.is_forgotten = true

@@ -11,6 +11,7 @@ use tierkv_engine::{
     set_published_entry_times,
 };
 use tierkv_format::ledger::{CommitTime, LedgerInfo};
+use tierkv_format::manifest::AcceptedRollback;
 use tierkv_format::{Manifest, NamespaceId, SegmentId, StreamId};
 use tierkv_store::Priority;
 use tierkv_tree::{FlushInput, LedgerContext, Tree};
@@ -119,6 +120,8 @@ impl Admin {
             manifest.epoch = manifest.epoch.max(now_ms);
             manifest.sequence = manifest.sequence.max(now_ms * 1000 + manifest.sequence % 2);
         }
+        manifest.accepted_rollback = (plan.find_complete_until_ms(options))
+            .map(|complete_until_ms| AcceptedRollback { epoch: manifest.epoch, complete_until_ms });
         let resets_clock = options.resets_clock && plan.clock_lead_ms.is_some();
         let end_ms = if resets_clock { now_ms } else { manifest.clock_ms };
         let has_future_time =

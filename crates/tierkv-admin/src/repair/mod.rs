@@ -212,6 +212,17 @@ impl NamespacePlan {
         }
     }
 
+    /// Returns the time since which a rollback may have lost deletes.
+    fn find_complete_until_ms(&self, options: &RepairOptions) -> Option<u64> {
+        let base =
+            self.base.as_ref().filter(|_| self.streams.is_ahead || options.accepts_rollback)?;
+        let clock_ms =
+            if self.streams.is_ahead { self.streams.complete_until_ms } else { base.clock_ms };
+        let time_ms = clock_ms.saturating_sub(self.clock_lead_ms.unwrap_or(MAX_CLOCK_LEAD_MS));
+        let earlier = base.accepted_rollback.filter(|earlier| earlier.epoch == base.epoch);
+        Some(earlier.map_or(time_ms, |earlier| time_ms.min(earlier.complete_until_ms)))
+    }
+
     fn describe_steps(&self, options: &RepairOptions) -> Vec<String> {
         let Some(base) = &self.base else {
             let step = if options.drops_damaged {
@@ -316,16 +327,12 @@ impl NamespacePlan {
         } else if self.may_undo_commits(options) {
             steps.push(ACCEPTED_LOSS_STEP.to_owned());
         }
-        if self.streams.is_ahead || options.accepts_rollback {
-            let (cause, complete_until_ms) = match self.streams.complete_until_ms {
-                time_ms if self.streams.is_ahead => {
-                    ("its commit stream is newer than that manifest", time_ms)
-                }
-                _ => ("it has every delete from before its last commit", base.clock_ms),
+        if let Some(complete_until_ms) = self.find_complete_until_ms(options) {
+            let cause = match self.streams.is_ahead {
+                true => "its commit stream is newer than that manifest",
+                false => "it has every delete from before its last commit",
             };
-            let lead_ms = self.clock_lead_ms.unwrap_or(MAX_CLOCK_LEAD_MS);
-            let time =
-                UNIX_EPOCH + Duration::from_millis(complete_until_ms.saturating_sub(lead_ms));
+            let time = UNIX_EPOCH + Duration::from_millis(complete_until_ms);
             steps.push(format!(
                 "{cause}: repeat the deletes made since {}, also if the copy was taken later",
                 humantime::format_rfc3339_seconds(time)

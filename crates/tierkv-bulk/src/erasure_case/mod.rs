@@ -38,7 +38,8 @@ fn fetch_identity(address: &str, connect: &Connect<'_>) -> Result<ClusterIdentit
     parse_identity(&info, address)
 }
 
-/// Adds the keys in the file at `key_path` to the case, and erases those without a valid receipt.
+/// Adds the keys in the file at `key_path` to the case, and erases those that lack a valid receipt or
+/// were unblocked.
 pub fn erase_case(
     key_path: &Path,
     options: &CaseOptions,
@@ -63,7 +64,7 @@ pub fn erase_case(
     options.write_case(&case)?;
 
     let keys = HashSet::<_>::from_iter(keys);
-    let states = check_receipts(&owners, &case.entries)?;
+    let states = check_receipts(&owners, &case.entries, &["BLOCKED"])?;
     let indexes: Vec<_> = (0..states.len())
         .filter(|index| matches!(states[*index], ReceiptState::Failed(_)))
         .filter(|index| keys.contains(&case.entries[*index].key))

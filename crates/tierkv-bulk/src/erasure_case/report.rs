@@ -30,10 +30,13 @@ pub struct ErasureReport {
 pub(super) fn check_receipts(
     owners: &OwnerMap<'_>,
     entries: &[Entry],
+    options: &[&str],
 ) -> Result<Vec<ReceiptState>> {
     let requests: Vec<_> = entries
         .iter()
-        .filter_map(|entry| Some(vec![entry.key.as_str(), entry.receipt.as_ref()?]))
+        .filter_map(|entry| {
+            Some([&[entry.key.as_str(), entry.receipt.as_ref()?], options].concat())
+        })
         .collect();
     let mut replies = run_requests(owners, "Checking receipts", "ERASURE", &requests)?.into_iter();
     let get_state = |entry: &Entry| match entry.receipt.as_ref().and_then(|_| replies.next()) {
@@ -60,7 +63,7 @@ pub fn check_case(
         )
     })?;
     let check_time = SystemTime::now();
-    let states = check_receipts(&owners, &case.entries)?;
+    let states = check_receipts(&owners, &case.entries, &[])?;
     let rows = case.entries.into_iter().zip(states).collect();
     Ok(ErasureReport { case_id: options.id.clone(), cluster, check_time, rows })
 }

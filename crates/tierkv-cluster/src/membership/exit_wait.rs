@@ -10,7 +10,7 @@ use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_store::Store;
 use tokio::time::{sleep, timeout};
 
-use super::lost_registry::collect_from_heads;
+use super::lost_registry::map_heads;
 use super::member::NodeState;
 use super::other_bucket::names_process;
 use super::registration::Registration;
@@ -47,18 +47,7 @@ pub(super) async fn compute_exit_wait(
     if member.state == NodeState::Forgotten || is_bug_planted("forget_without_wait") {
         return Ok(Duration::ZERO);
     }
-    if !details.have_all_predecessors_exited {
-        // A registration that was damaged or restored since omits processes.
-        let is_omitted = |process: &NamedProcess| {
-            process.node_id == node_id
-                && process.disk_id != member.disk_id
-                && !names_process(challenged, process.process_id)
-        };
-        let processes = collect_from_heads(store, cluster_record, list_named_processes).await?;
-        if processes.iter().any(is_omitted) {
-            return Err(create_error("a manifest names a process that its registration omits"));
-        }
-    }
+    ensure_no_omitted_process(store, cluster_record, node_id, challenged).await?;
     let predecessors = details
         .predecessors
         .iter()
@@ -71,12 +60,52 @@ pub(super) async fn compute_exit_wait(
     Ok(limit + limit / CLOCK_RATE_DIVISOR)
 }
 
-fn list_named_processes(manifest: &Manifest) -> Vec<NamedProcess> {
+/// Fails if a head may name a process of `node_id` that `registration` omits.
+pub(super) async fn ensure_no_omitted_process(
+    store: &Store,
+    cluster_record: &ClusterRecord,
+    node_id: &str,
+    registration: &Registration,
+) -> Result<(), ClusterError> {
+    if !may_omit_processes(registration) {
+        return Ok(());
+    }
+    let create_error = |cause| ClusterError::UnprovenExit { node_id: node_id.into(), cause };
+    for processes in map_heads(store, cluster_record, list_named_processes).await? {
+        let processes = (processes.or(is_bug_planted("forget_skips_unusable_head").then(Vec::new)))
+            .ok_or_else(|| create_error("a manifest that may name it is missing or corrupt"))?;
+        if processes.iter().any(|process| is_omitted(registration, process)) {
+            return Err(create_error("a manifest names a process that its registration omits"));
+        }
+    }
+    Ok(())
+}
+
+/// A registration that was damaged or restored omits the processes before that.
+fn may_omit_processes(registration: &Registration) -> bool {
+    matches!(registration, Registration::Intact(member, details)
+        if member.state != NodeState::Forgotten && !details.have_all_predecessors_exited)
+}
+
+/// Returns whether `process` is of the node of `registration`, which says nothing about its exit.
+pub(super) fn is_omitted(registration: &Registration, process: &NamedProcess) -> bool {
+    may_omit_processes(registration)
+        && registration.get_member().is_some_and(|member| {
+            process.node_id == member.node_id && process.disk_id != member.disk_id
+        })
+        && !names_process(registration, process.process_id)
+}
+
+/// Returns the processes that may answer or confirm a read of the namespace.
+pub(super) fn list_named_processes(manifest: &Manifest) -> Vec<NamedProcess> {
     let former = manifest
         .predecessor
         .iter()
         .flat_map(|owner| owner.witnesses.iter().chain([&owner.process]));
-    manifest.owner.iter().chain(&manifest.witness_processes).chain(former).cloned().collect()
+    let term = manifest.term.iter().filter(|_| !is_bug_planted("forget_omits_term"));
+    let term = term.flat_map(|term| term.witnesses.iter().chain([&term.replica]));
+    let current = manifest.owner.iter().chain(&manifest.witness_processes);
+    current.chain(former).chain(term).cloned().collect()
 }
 
 /// Returns after `duration`, or once another command has recorded the exit. Fails as soon as the node answers.

@@ -181,13 +181,23 @@ pub(super) async fn collect_from_heads<T>(
     cluster_record: &ClusterRecord,
     select: fn(&Manifest) -> Vec<T>,
 ) -> Result<Vec<T>, ClusterError> {
-    let read_items = |namespace| async move {
+    let results = map_heads(store, cluster_record, select).await?;
+    Ok(results.into_iter().flatten().flatten().collect())
+}
+
+/// Returns the result of `select` for each namespace, or `None` if its head is unusable.
+pub(super) async fn map_heads<T>(
+    store: &Store,
+    cluster_record: &ClusterRecord,
+    select: fn(&Manifest) -> T,
+) -> Result<Vec<Option<T>>, ClusterError> {
+    let read_item = |namespace| async move {
         match read_head(store, namespace).await {
-            Ok(head) => Ok(select(&head.manifest)),
+            Ok(head) => Ok(Some(select(&head.manifest))),
             Err(EngineError::Store(error)) => Err(error.into()),
-            Err(_) => Ok(Vec::new()),
+            Err(_) => Ok(None),
         }
     };
     let namespaces = stream::iter(0..cluster_record.namespace_count);
-    namespaces.map(read_items).buffered(READ_CONCURRENCY).try_concat().await
+    namespaces.map(read_item).buffered(READ_CONCURRENCY).try_collect().await
 }

@@ -16,7 +16,7 @@ use crate::config::validate_name;
 use crate::error::ClusterError;
 
 pub(super) const PREFIX: &str = "nodes/";
-const WRITE_ATTEMPT_LIMIT: u32 = 12;
+pub(super) const WRITE_ATTEMPT_LIMIT: u32 = 12;
 pub(super) const READ_CONCURRENCY: usize = 32;
 
 #[derive(Clone)]
@@ -132,6 +132,10 @@ pub(super) async fn update_stored_registration(
             PutOutcome::Rejected => continue,
         }
         replaced_content = current;
+        if let Registration::Intact(_, details) = &mut replaced_content {
+            // Later damage may be that of a successor's record, which this flag would count as exited (V7).
+            details.have_all_predecessors_exited = false;
+        }
         uploads.push(content);
     }
     let cause = format!("{WRITE_ATTEMPT_LIMIT} uploads were damaged or rejected");

@@ -8,11 +8,12 @@ use std::future::poll_fn;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tierkv_format::{ClusterRecord, Manifest};
+use tierkv_format::{ClusterRecord, Manifest, NamedProcess};
 use tierkv_runtime::Env;
 use tierkv_store::Store;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::exit_wait::{is_omitted, list_named_processes};
 use super::lost_registry::collect_from_heads;
 use super::member::{Member, NodeState};
 use super::registration::Registration;
@@ -35,7 +36,7 @@ pub async fn ensure_no_node_runs(
     network: &dyn Network,
 ) -> Result<(), ClusterError> {
     // A process registers before a head names it, so the listings must follow.
-    let named_node_ids = list_named_node_ids(store, cluster_record).await?;
+    let named_processes = list_serving_processes(store, cluster_record).await?;
     let mut checked =
         ensure_nodes_stopped(env, store, cluster_record, network, list_node_ids(store).await?)
             .await?;
@@ -43,27 +44,29 @@ pub async fn ensure_no_node_runs(
     let mut node_ids = list_node_ids(store).await?;
     node_ids.retain(|node_id| !checked.contains_key(node_id));
     checked.extend(ensure_nodes_stopped(env, store, cluster_record, network, node_ids).await?);
-    for node_id in named_node_ids {
+    for node_id in named_processes.iter().filter_map(|process| parse_node_id(&process.node_id)) {
         checked.entry(node_id).or_insert(Registration::Missing);
     }
-    checked.retain(|_, registration| !have_all_processes_exited(network, registration));
+    checked.retain(|_, registration| {
+        !have_all_processes_exited(network, registration)
+            || named_processes.iter().any(|process| is_omitted(registration, process))
+    });
     match checked.is_empty() {
         true => Ok(()),
         false => Err(ClusterError::NodesMayRun(checked.into_keys().collect())),
     }
 }
 
-/// Returns the nodes of the owners and witnesses of the namespaces that are not released.
-pub(super) async fn list_named_node_ids(
+/// Returns the processes that the usable heads name, unless they are released.
+pub(super) async fn list_serving_processes(
     store: &Store,
     cluster_record: &ClusterRecord,
-) -> Result<Vec<String>, ClusterError> {
-    let list_node_ids = |manifest: &Manifest| {
-        let processes = manifest.owner.iter().chain(&manifest.witness_processes);
-        let processes = processes.filter(|_| !manifest.is_released);
-        processes.filter_map(|process| parse_node_id(&process.node_id)).collect()
+) -> Result<Vec<NamedProcess>, ClusterError> {
+    let list_processes = |manifest: &Manifest| match manifest.is_released {
+        true => Vec::new(),
+        false => list_named_processes(manifest),
     };
-    collect_from_heads(store, cluster_record, list_node_ids).await
+    collect_from_heads(store, cluster_record, list_processes).await
 }
 
 fn have_all_processes_exited(network: &dyn Network, registration: &Registration) -> bool {

@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use tierkv_cluster::{ClusterError, ExitPolicy, NodeState, forget_former_caches, forget_node};
+use tierkv_format::manifest::Term;
 use tierkv_runtime::instrument::plant_bug;
 use tierkv_store::{Fault, FaultRule, Method};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::client::Request;
 use crate::former_processes::{isolate_nodes, replace_machines, start_with_values};
-use crate::harness::{OPERATOR_INDEX, SECOND, TestCluster, get_peer_address};
+use crate::harness::{OPERATOR_INDEX, SECOND, TestCluster, get_peer_address, wait_until};
 
 const LIMIT: Duration = Duration::from_secs(60);
 const WAIT: ExitPolicy = ExitPolicy::Wait(&drop);
@@ -249,6 +250,105 @@ async fn forget_refuses_a_process_whose_registration_was_lost() {
         cluster.forget_node(0).await.unwrap();
         cluster.ensure_no_node_runs().await.unwrap();
     }
+}
+
+/// Leaves node 0 stopped, with a registration that omits its first process, which still runs.
+async fn omit_running_process(cluster: &TestCluster) {
+    isolate_nodes(cluster, 1);
+    cluster.backend.write_object("nodes/node0", "torn");
+    replace_machines(cluster, 1).await;
+    cluster.shut_down_node(0).await;
+}
+
+/// `run_forget` must be refused, unless `bug` is planted.
+async fn check_refusal(
+    bug: &'static str,
+    run_forget: impl AsyncFn() -> Result<NodeState, ClusterError>,
+) {
+    let result = run_forget().await;
+    assert!(matches!(result, Err(ClusterError::UnprovenExit { .. })), "{result:?}");
+    if cfg!(debug_assertions) {
+        plant_bug(Some(bug));
+        run_forget().await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn forget_refuses_while_a_head_is_unreadable() {
+    check_refusal("forget_skips_unusable_head", async || {
+        let (cluster, _) = start_with_short_limit(1).await;
+        omit_running_process(&cluster).await;
+        cluster.backend.set_faults([FaultRule::new(Fault::NotFound).with_key("/manifest/")]);
+        cluster.forget_with_policy(0, WAIT).await
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn forget_refuses_an_omitted_process_that_only_a_term_names() {
+    check_refusal("forget_omits_term", async || {
+        let (cluster, _) = start_with_short_limit(1).await;
+        omit_running_process(&cluster).await;
+        for namespace in 0..cluster.record.namespace_count {
+            cluster.rewrite_manifests(namespace, |manifest| {
+                let replica = manifest.owner.take().unwrap();
+                manifest.term = Some(Term { replica, ..Term::default() });
+                manifest.predecessor = None;
+            });
+        }
+        cluster.forget_with_policy(0, WAIT).await
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn forget_does_not_take_a_later_damaged_registration_for_its_own_upload() {
+    check_refusal("forget_replaces_later_damage", async || {
+        let (cluster, _) = start_with_short_limit(1).await;
+        cluster.shut_down_node(0).await;
+        cluster.backend.set_faults([
+            FaultRule::new(Fault::TornWrite { is_acknowledged: false }).with_key("nodes/")
+        ]);
+        let mut forget = std::pin::pin!(cluster.forget_with_policy(0, WAIT));
+        while cluster.backend.get_statistics().get_fault_count("torn_write") == 0 {
+            timeout(Duration::from_millis(1), &mut forget).await.unwrap_err();
+        }
+        // The command is paused while another machine serves as this node.
+        sleep(SECOND).await;
+        cluster.backend.clear_faults();
+        replace_machines(&cluster, 1).await;
+        cluster.execute_everywhere(0, Request::Increment, Some(2)).await;
+        cluster.destroy_machine(0);
+        cluster.backend.write_object("nodes/node0", "torn");
+        forget.await
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn forget_survives_its_own_torn_upload() {
+    let (cluster, _) = start_with_short_limit(1).await;
+    cluster.shut_down_node(0).await;
+    cluster.backend.set_faults([
+        FaultRule::new(Fault::TornWrite { is_acknowledged: false }).with_key("nodes/")
+    ]);
+    let end_fault = async {
+        wait_until("a torn upload", || {
+            cluster.backend.get_statistics().get_fault_count("torn_write") > 0
+        })
+        .await;
+        cluster.backend.clear_faults();
+    };
+    let (result, ()) = tokio::join!(cluster.forget_with_policy(0, WAIT), end_fault);
+    assert_eq!(result.unwrap(), NodeState::Forgotten);
+}
+
+#[tokio::test(start_paused = true)]
+async fn stop_check_fails_for_a_process_that_its_registration_omits() {
+    let (cluster, _) = start_with_short_limit(1).await;
+    omit_running_process(&cluster).await;
+    let result = cluster.ensure_no_node_runs().await;
+    assert!(matches!(result, Err(ClusterError::NodesMayRun(_))), "{result:?}");
 }
 
 #[tokio::test(start_paused = true)]

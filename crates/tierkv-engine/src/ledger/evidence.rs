@@ -142,6 +142,17 @@ impl Namespace {
         }
     }
 
+    /// Returns whether `TIERKV UNBLOCK` has followed the latest ERASE of `key`, as of this call.
+    pub fn is_unblocked(
+        &self,
+        key: Key<'_>,
+    ) -> impl Future<Output = Result<bool, ReadError>> + use<> {
+        let deadline = Instant::now() + self.engine.config.read_timeout.get();
+        let entry_key = self.ledger.key.compute_entry_key(key, Deletion::Erase);
+        let record = self.load_stored_record(entry_key.view(), deadline);
+        async move { Ok(decode_entry(record.await?)?.is_some_and(|entry| entry.is_unblocked)) }
+    }
+
     /// Returns the newest record of `key` as of this call, even a tombstone. Unlike a read, it does not
     /// put an erased key into the row cache.
     fn load_stored_record(

@@ -4,7 +4,7 @@ use tierkv_commands::{Arguments, ReplyWriter};
 use tierkv_engine::{ErasureState, Transaction};
 use tierkv_format::KeyHasher;
 
-use super::{Flow, HandlerResult, Session, Wait, get_common_slot, route_request};
+use super::{Flow, HandlerResult, Refusal, Session, Wait, get_common_slot, route_request};
 use crate::connection::{Cost, KeyUse, Request};
 use crate::monitoring::CommandLabel;
 
@@ -52,8 +52,13 @@ fn get_erasure_reply(state: ErasureState) -> &'static str {
 }
 
 impl Session {
-    /// `ERASURE key receipt`.
+    /// `ERASURE key receipt [BLOCKED]`.
     pub(super) fn start_erasure_query(&mut self, request: &Request<'_>) -> HandlerResult {
+        let needs_block = match request.arguments.len() {
+            3 => false,
+            4 if request.arguments.get(3).eq_ignore_ascii_case(b"BLOCKED") => true,
+            _ => return Err(Refusal::Fixed("ERR syntax error")),
+        };
         let slot = get_common_slot(request)?;
         // The answer must reflect this connection's earlier writes to the key.
         if request
@@ -71,13 +76,22 @@ impl Session {
         let label = CommandLabel::new(request, Some(slot));
         let key = worker.server.key_hasher.hash_key(arguments.get(1));
         let check = guard.get_namespace().check_erasure(key, arguments.get(2));
+        let is_unblocked = needs_block.then(|| guard.get_namespace().is_unblocked(key));
+        let get_reply = async move {
+            if let Some(is_unblocked) = is_unblocked
+                && is_unblocked.await?
+            {
+                return Ok("-NOTERASED TIERKV UNBLOCK has ended the block of the key\r\n");
+            }
+            check.await.map(get_erasure_reply)
+        };
         self.replies.push_operation(label, cost, async move {
-            let state = match check.await {
-                Ok(state) => state,
+            let reply = match get_reply.await {
+                Ok(reply) => reply,
                 Err(error) => return Err(worker.convert_read_error(&guard, error).await),
             };
             worker.confirm_ownership(&guard, 0).await?;
-            Ok(get_erasure_reply(state).into())
+            Ok(reply.into())
         });
         Ok(Flow::Started)
     }

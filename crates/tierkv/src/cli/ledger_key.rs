@@ -9,6 +9,7 @@ use tierkv_engine::{read_cluster_record, read_head, update_cluster_record};
 use tierkv_format::ledger::LedgerKey;
 use tierkv_format::{ClusterRecord, Feature};
 use tierkv_runtime::Env;
+use tierkv_store::Store;
 
 use super::admin::ensure_offline;
 use super::options::StoreOptions;
@@ -46,6 +47,16 @@ pub fn read_ledger_key(path: &Path) -> Result<LedgerKey> {
     Ok(LedgerKey::from_secret(secret))
 }
 
+/// A repair can have recreated any namespace without its ledger.
+async fn has_ledger(store: &Store, record: &ClusterRecord) -> Result<bool> {
+    for namespace in 0..record.namespace_count {
+        if read_head(store, namespace).await?.manifest.ledger.is_some() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 pub async fn run_ledger_key(args: LedgerKeyArgs) -> Result<()> {
     let key = read_ledger_key(&args.ledger_key_file)?;
     let env = Env::for_current_runtime();
@@ -54,7 +65,7 @@ pub async fn run_ledger_key(args: LedgerKeyArgs) -> Result<()> {
     let record = read_cluster_record(&store).await?;
     if record.ledger_key_fingerprint != Some(fingerprint)
         && !args.end_erase_blocks
-        && read_head(&store, 0).await?.manifest.ledger.is_some()
+        && has_ledger(&store, &record).await?
     {
         ensure!(
             !record.features.contains(Feature::EraseBlocks)

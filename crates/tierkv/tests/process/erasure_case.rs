@@ -59,6 +59,11 @@ fn a_report_succeeds_only_while_every_key_of_the_case_is_erased() {
     assert!(output.contains("20 of them by an earlier run. 1 had no row"), "{output}");
     assert_eq!(client.read_keys(&keys), vec![Reply::Nil; 20]);
 
+    assert_eq!(client.run_command(&["TIERKV", "UNBLOCK", &keys[1]]), Reply::Integer(1));
+    let output = run_to_success(&mut create_case_command("erase", &cluster, directory));
+    assert!(output.contains("20 of them by an earlier run"), "{output}");
+    assert_eq!(client.run_command(&["INCR", &keys[1]]).get_error_code(), Some("ERASED"));
+
     let other_cluster = Cluster::start(1, 1, "");
     for name in ["erase", "erasure-report"] {
         let error = run_to_error(&mut create_case_command(name, &other_cluster, directory));

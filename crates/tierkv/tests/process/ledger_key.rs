@@ -65,3 +65,23 @@ fn node_stops_once_the_record_has_another_ledger_key() {
     assert!(status.is_some_and(|status| !status.success()));
     assert!(cluster.read_log(0).contains("ledger_key_file is required"));
 }
+
+#[test]
+fn ledger_key_needs_its_flags_although_the_first_namespace_was_recreated() {
+    let mut cluster = Cluster::start(1, 2, "");
+    cluster.kill_all_nodes();
+    for index in 0..2 {
+        cluster.store.delete_object(&tierkv_format::id::get_manifest_key(0, index));
+    }
+    run_to_success(&mut cluster.store.create_command(&[
+        "repair",
+        "--drop-damaged",
+        "--namespace=0",
+        "--apply",
+    ]));
+    let path = cluster.get_cache_directory(9).with_extension("key");
+    std::fs::write(&path, "a".repeat(64)).unwrap();
+    let mut command = cluster.store.create_command(&["ledger-key"]);
+    let error = run_to_error(command.arg("--ledger-key-file").arg(path));
+    assert!(error.contains("--accept-lost-deletes"), "{error}");
+}
