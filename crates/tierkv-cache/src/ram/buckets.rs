@@ -16,13 +16,14 @@ const LOW_TAG_BITS: u64 = 0x0001_0101_0101_0101;
 const MAX_OVERFLOW_COUNT: u64 = 0xff;
 
 /// The contents of an occupied slot. From bit 0: a 2-bit access frequency, the probation flag, an
-/// 8-byte aligned address up to bit 47, a flag of the table's user, 7 unused bits, and the entry's cache line count.
+/// 8-byte aligned address up to bit 47, a flag of the table's user, the loaded flag, 6 unused bits, and the entry's cache line count.
 #[derive(Clone, Copy)]
 pub(super) struct Slot(u64);
 
 impl Slot {
     const FREQUENCY_MASK: u64 = 3;
     const PROBATION_FLAG: u64 = 4;
+    const LOADED_FLAG: u64 = 1 << 49;
     const ADDRESS_MASK: u64 = (1 << 48) - 8;
 
     pub fn new(address: usize, prefetch_line_count: u8) -> Self {
@@ -56,6 +57,15 @@ impl Slot {
 
     pub fn with_flag(self, flag: bool) -> Self {
         Self(self.0 & !(1 << 48) | u64::from(flag) << 48)
+    }
+
+    /// Returns whether a read inserted the entry.
+    pub fn is_loaded(self) -> bool {
+        self.0 & Self::LOADED_FLAG != 0
+    }
+
+    pub fn with_loaded(self, is_loaded: bool) -> Self {
+        Self(self.0 & !Self::LOADED_FLAG | if is_loaded { Self::LOADED_FLAG } else { 0 })
     }
 
     pub fn with_state(self, frequency: u8, is_on_probation: bool) -> Self {

@@ -73,12 +73,12 @@ impl CacheState {
             if excess_bytes == 0 || indexes.all.is_empty() {
                 return true;
             }
-            let (Indexes { all, hands, .. }, is_on_probation) =
-                (&mut *indexes, self.usage.is_probation_full());
-            let hand = &mut hands[usize::from(is_on_probation)];
+            let (Indexes { all, hands, .. }, group) =
+                (&mut *indexes, self.usage.select_eviction_group());
+            let hand = &mut hands[usize::from(group.is_on_probation())];
             *hand %= all.len();
-            let has_more_rows = all[*hand]
-                .update(|index| index.evict_rows(is_on_probation, excess_bytes + margin_bytes));
+            let has_more_rows =
+                all[*hand].update(|index| index.evict_rows(group, excess_bytes + margin_bytes));
             *hand += usize::from(!has_more_rows);
         }
         false

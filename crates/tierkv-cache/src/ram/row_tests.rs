@@ -292,3 +292,45 @@ async fn rows_that_were_read_once_outlast_rows_that_were_only_written() {
     (0..1000).for_each(|key| _ = cache.fill(&index, version, create_record(key, &[0; 200]).view()));
     assert!((0..1000).all(|key| read_through(&cache, &index, key)));
 }
+
+/// Writes 200 bytes to each of `keys` in the unpublished `batch`.
+fn write_keys(index: &RowIndex, keys: std::ops::Range<u64>, batch: u64) {
+    keys.for_each(|key| write_record(index, &create_record(key, &[0; 200]), batch));
+}
+
+async fn flush_batch(cache: &RowCache, index: &RowIndex, batch: u64) {
+    index.update(|index| {
+        index.publish(batch);
+        index.set_flushed_batch(batch);
+    });
+    cache.evict_excess_rows().await;
+}
+
+/// The rows that were read once fill a third of the cache.
+#[tokio::test]
+async fn backfill_does_not_evict_rows_that_were_read_once() {
+    let (cache, [index]) = create_cache(1 << 20);
+    (0..1000).for_each(|key| _ = read_through(&cache, &index, key));
+    for batch in 1..20 {
+        write_keys(&index, batch * 10_000..batch * 10_000 + 1000, batch);
+        flush_batch(&cache, &index, batch).await;
+    }
+    assert!(cache.get_statistics().used_bytes <= 1 << 20);
+    assert_eq!((0..1000).filter(|key| read_through(&cache, &index, *key)).count(), 1000);
+}
+
+/// The buckets of the queued rows are larger than the cache.
+#[tokio::test]
+async fn queued_rows_do_not_evict_cached_rows() {
+    let (cache, [index]) = create_cache(1 << 20);
+    let count_hits = || (0..1000).filter(|key| read_through(&cache, &index, *key)).count();
+    count_hits();
+    let get_keys = |batch: u64| batch * 10_000..batch * 10_000 + 1000;
+    (1..100).for_each(|batch| write_keys(&index, get_keys(batch), batch));
+    cache.evict_excess_rows().await;
+    assert_eq!(count_hits(), 1000);
+    for batch in 1..100 {
+        flush_batch(&cache, &index, batch).await;
+    }
+    assert_eq!(count_hits(), 1000);
+}

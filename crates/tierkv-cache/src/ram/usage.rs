@@ -12,6 +12,7 @@ use tierkv_format::key::is_request;
 use tierkv_format::paged::MIN_LARGE_VALUE_BYTES;
 use tokio::sync::Notify;
 
+use super::buckets::Slot;
 use super::version::Row;
 
 /// An index reports a change once it exceeds this fraction of the capacity.
@@ -22,6 +23,8 @@ const REPORT_DIVISOR: usize = 1 << 16;
 pub struct Usage {
     pub byte_count: usize,
     pub(super) probation_bytes: usize,
+    /// The part of `probation_bytes` that a write inserted.
+    written_bytes: usize,
     /// The part of `byte_count` that a [`super::CacheLoan`] may cover.
     pub large_paged_bytes: usize,
     /// The number of keys that are neither request nor ledger records.
@@ -30,14 +33,16 @@ pub struct Usage {
 
 impl Usage {
     #[inline]
-    pub(super) fn from_row(row: Row<'_>, is_on_probation: bool) -> Self {
+    pub(super) fn from_row(row: Row<'_>, slot: Slot) -> Self {
         let byte_count = row.get_charged_bytes();
+        let probation_bytes = if slot.is_on_probation() { byte_count } else { 0 };
         let is_large_and_paged = row.get_record().get_paged_value().is_some()
             && row.get_record().get_length() >= MIN_LARGE_VALUE_BYTES;
         Self {
             byte_count,
             large_paged_bytes: if is_large_and_paged { byte_count } else { 0 },
-            probation_bytes: if is_on_probation { byte_count } else { 0 },
+            probation_bytes,
+            written_bytes: if slot.is_loaded() { 0 } else { probation_bytes },
             data_key_count: (!is_request(row.get_record().get_position())).into(),
         }
     }
@@ -47,6 +52,7 @@ impl Usage {
         self.byte_count += other.byte_count;
         self.large_paged_bytes += other.large_paged_bytes;
         self.probation_bytes += other.probation_bytes;
+        self.written_bytes += other.written_bytes;
         self.data_key_count += other.data_key_count;
     }
 
@@ -55,7 +61,28 @@ impl Usage {
         self.byte_count -= other.byte_count;
         self.large_paged_bytes -= other.large_paged_bytes;
         self.probation_bytes -= other.probation_bytes;
+        self.written_bytes -= other.written_bytes;
         self.data_key_count -= other.data_key_count;
+    }
+}
+
+/// The rows that an eviction step examines.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum EvictionGroup {
+    /// The rows on probation that a write inserted.
+    Written,
+    Probation,
+    Promoted,
+}
+
+impl EvictionGroup {
+    pub fn is_on_probation(self) -> bool {
+        self != Self::Promoted
+    }
+
+    pub fn contains_slot(self, slot: Slot) -> bool {
+        slot.is_on_probation() == self.is_on_probation()
+            && !(self == Self::Written && slot.is_loaded())
     }
 }
 
@@ -65,8 +92,8 @@ pub(super) struct CacheUsage {
     pub capacity_bytes: AtomicUsize,
     /// The total of all [`super::CacheLoan`].
     pub lent_bytes: AtomicUsize,
-    /// The memory of the rows, of those on probation, and of the tables.
-    totals: CachePadded<[AtomicUsize; 3]>,
+    /// The memory of the rows, of those on probation, of the written ones among those, and of the tables.
+    totals: CachePadded<[AtomicUsize; 4]>,
     /// Notified when an index has rows to free.
     pub rows_retired: Notify,
 }
@@ -75,14 +102,22 @@ impl CacheUsage {
     /// Returns how many bytes of rows must be evicted.
     #[inline]
     pub fn get_excess_bytes(&self) -> usize {
-        let [row_bytes, _, table_bytes] = self.totals.each_ref().map(|total| total.load(Relaxed));
+        let [row_bytes, .., table_bytes] = self.totals.each_ref().map(|total| total.load(Relaxed));
         let used_bytes = row_bytes + table_bytes + self.lent_bytes.load(Relaxed);
         used_bytes.saturating_sub(self.capacity_bytes.load(Relaxed)).min(row_bytes)
     }
 
-    /// Returns whether the rows on probation have their tenth of the memory.
-    pub fn is_probation_full(&self) -> bool {
-        self.totals[1].load(Relaxed) * 10 >= self.totals[0].load(Relaxed)
+    /// Returns the smallest group that has a tenth of the rows' memory.
+    pub fn select_eviction_group(&self) -> EvictionGroup {
+        let [row_bytes, probation_bytes, written_bytes, _] =
+            self.totals.each_ref().map(|total| total.load(Relaxed));
+        if written_bytes * 10 >= row_bytes {
+            EvictionGroup::Written
+        } else if probation_bytes * 10 >= row_bytes {
+            EvictionGroup::Probation
+        } else {
+            EvictionGroup::Promoted
+        }
     }
 }
 
@@ -107,8 +142,10 @@ pub(super) struct IndexUsage {
     dirty: SmallVec<[DirtySum; 5]>,
     /// The sum of `dirty`, which in a replica can have thousands of elements.
     dirty_total: Usage,
+    /// The published data keys in `dirty_total`, as of the latest commit or flush.
+    published_key_count: usize,
     /// This index's part of [`CacheUsage::totals`].
-    reported: [usize; 3],
+    reported: [usize; 4],
 }
 
 impl IndexUsage {
@@ -185,6 +222,17 @@ impl IndexUsage {
         }
     }
 
+    /// Call it after each commit and flush.
+    pub fn update_published_key_count(&mut self, published_batch: u64) {
+        self.published_key_count = self.sum_dirty_rows(published_batch).data_key_count;
+    }
+
+    /// Returns a lower bound on the data keys whose newest version is unpublished.
+    #[inline]
+    pub fn count_queued_keys(&self) -> usize {
+        self.dirty_total.data_key_count.saturating_sub(self.published_key_count)
+    }
+
     pub fn get_clean_bytes(&self) -> usize {
         self.clean.byte_count
     }
@@ -211,7 +259,8 @@ impl IndexUsage {
     /// Adds the changes since the last report to `cache`, if they are large or `is_forced`.
     #[inline]
     pub fn report(&mut self, cache: &CacheUsage, table_bytes: usize, is_forced: bool) {
-        let current = [self.clean.byte_count, self.clean.probation_bytes, table_bytes];
+        let Usage { byte_count, probation_bytes, written_bytes, .. } = self.clean;
+        let current = [byte_count, probation_bytes, written_bytes, table_bytes];
         let threshold_bytes =
             if is_forced { 0 } else { cache.capacity_bytes.load(Relaxed) / REPORT_DIVISOR };
         for (index, byte_count) in current.into_iter().enumerate() {

@@ -29,7 +29,6 @@ const WRITE_REPLY_LIMIT_MS: f64 = 5000.0;
 const BOUNDARY_INTERVAL_COUNT: usize = 6;
 /// The queues count as full once this many intervals in a row have almost only OOM.
 const FULL_INTERVAL_COUNT: usize = 3;
-const MAX_WARM_PASS_COUNT: usize = 8;
 const COUNTER_PROBE_COUNT: usize = 8;
 
 #[derive(Serialize)]
@@ -92,7 +91,9 @@ pub fn run(args: &Args, report: &mut Report) -> anyhow::Result<()> {
     };
     let cold_reader = connect_generator(args, &target, data.clone(), cold_options)?;
     generator.load_rows(&mut create_progress_logger(report, "load"))?;
-    let warm = cache_hot_rows(report, &target, &generator)?;
+    // Two passes, for a cache that admits a row on its second read.
+    generator.warm_rows(&mut create_progress_logger(report, "warm"))?;
+    let warm = generator.warm_rows(&mut create_progress_logger(report, "warm"))?;
 
     let traffic = TrafficOptions {
         skew: 0.0,
@@ -126,23 +127,6 @@ pub fn run(args: &Args, report: &mut Report) -> anyhow::Result<()> {
         &[&verify],
     );
     Ok(())
-}
-
-/// Reads the hot rows until a repeated pass finds them all in RAM. A cache may evict a row that has had no hit.
-fn cache_hot_rows(
-    report: &mut Report,
-    target: &Target,
-    generator: &Generator,
-) -> anyhow::Result<PhaseReport> {
-    generator.warm_rows(&mut create_progress_logger(report, "warm"))?;
-    for _ in 1..MAX_WARM_PASS_COUNT {
-        let miss_counts = target.collect_info("server_commands_total_miss");
-        let pass = generator.warm_rows(&mut create_progress_logger(report, "warm"))?;
-        if target.collect_info("server_commands_total_miss") == miss_counts {
-            return Ok(pass);
-        }
-    }
-    anyhow::bail!("hot rows still miss the RAM caches after {MAX_WARM_PASS_COUNT} passes")
 }
 
 fn observe_outage(

@@ -9,9 +9,9 @@ use tierkv_format::{Key, Position, RecordKind, RecordRef};
 use tierkv_runtime::instrument::is_bug_planted;
 
 use super::super::prefetch::prefetch_line;
-use super::super::usage::Usage;
+use super::super::usage::{EvictionGroup, Usage};
 use super::super::version::{OwnedRow, Row, SharedRow};
-use super::super::version_table::{Cursor, Entry, LockedTable};
+use super::super::version_table::{Cursor, Entry, LockedTable, TABLE_BYTES_PER_ENTRY};
 use super::{FillVersion, IndexStatistics, Lookup, RowIndex, State, is_cleared};
 
 /// The number of buckets that one eviction step examines.
@@ -64,7 +64,7 @@ impl LockedIndex<'_, '_> {
     #[inline]
     fn get_usage(&self, entry: Entry) -> (u64, Usage) {
         let (row, slot) = (self.table.get_newest(entry), self.table.get_slot(entry));
-        (row.get_batch(), Usage::from_row(row, slot.is_on_probation()))
+        (row.get_batch(), Usage::from_row(row, slot))
     }
 
     #[inline]
@@ -80,9 +80,15 @@ impl LockedIndex<'_, '_> {
         self.state.usage.subtract_rows(batch, usage);
     }
 
+    /// The write queue reserves the buckets of its own rows. If the cache did, an outage would evict rows.
+    #[inline]
+    fn count_charged_entries(&self) -> usize {
+        self.table.get_entry_count() - self.state.usage.count_queued_keys()
+    }
+
     #[inline]
     fn get_table_bytes(&self) -> usize {
-        self.table.get_table_bytes() + size_of_val(&self.state.ghosts[..])
+        self.count_charged_entries() * TABLE_BYTES_PER_ENTRY + size_of_val(&self.state.ghosts[..])
     }
 
     #[inline]
@@ -131,6 +137,8 @@ impl LockedIndex<'_, '_> {
     pub fn publish(&mut self, batch: u64) {
         self.table.publish(batch);
         self.state.usage.merge_published_sums(batch);
+        self.state.usage.update_published_key_count(batch);
+        self.report_usage(false);
     }
 
     /// Deletes the data rows for writers, at the start of the unpublished `batch`.
@@ -192,6 +200,7 @@ impl LockedIndex<'_, '_> {
         assert!(batch <= self.get_published_batch(), "batch {batch} is not published");
         self.index.table.header.flushed_batch.store(batch, SeqCst);
         self.state.usage.set_flushed_batch(batch);
+        self.state.usage.update_published_key_count(self.get_published_batch());
         self.report_usage(true);
     }
 
@@ -267,6 +276,7 @@ impl LockedIndex<'_, '_> {
             *ghost == fingerprint && std::mem::take(ghost) != 0
         });
         let entry = self.table.insert(row, flushed_batch, !is_ghost);
+        self.table.mark_as_loaded(entry);
         self.table.replace_flag(entry, !is_ghost);
         self.state.insert_count += 1;
         self.add_usage(entry);
@@ -314,13 +324,15 @@ impl LockedIndex<'_, '_> {
         Some(())
     }
 
-    /// Moves the CLOCK hand over a few buckets, and evicts about `max_bytes` or fewer from the rows
-    /// that are on probation, or from the others. Returns false at the end of the index.
+    /// Moves the CLOCK hand over a few buckets, and evicts about `max_bytes` or fewer from `group`.
+    /// Returns false at the end of the index.
     ///
     /// A new row starts on probation. It is promoted if it is read before the hand reaches it, or if it
     /// returns soon after an eviction. So a scan or a backfill displaces only rows on probation.
     /// A row that a read loaded is flagged, and the hand skips it once, so it stays for a full turn.
-    pub(in super::super) fn evict_rows(&mut self, is_on_probation: bool, max_bytes: usize) -> bool {
+    /// A flush adds many rows at once, which turns the hand quickly, so the written rows leave first.
+    pub(in super::super) fn evict_rows(&mut self, group: EvictionGroup, max_bytes: usize) -> bool {
+        let is_on_probation = group.is_on_probation();
         let hand = &mut self.state.hands[usize::from(is_on_probation)];
         let start = *hand;
         let Some(mut entries) = self.table.advance_cursor(hand, EVICTION_BUCKET_COUNT) else {
@@ -328,7 +340,7 @@ impl LockedIndex<'_, '_> {
             self.report_usage(true);
             return false;
         };
-        entries.retain(|entry| self.table.get_slot(*entry).is_on_probation() == is_on_probation);
+        entries.retain(|entry| group.contains_slot(self.table.get_slot(*entry)));
         entries.retain(|entry| !self.table.replace_flag(*entry, false));
         self.prefetch_headers(&entries);
         let target_bytes = self.state.usage.get_clean_bytes().saturating_sub(max_bytes);
@@ -356,7 +368,7 @@ impl LockedIndex<'_, '_> {
     }
 
     fn record_ghost(&mut self, position: Position) {
-        let ghost_count = self.table.get_entry_count().next_power_of_two();
+        let ghost_count = self.count_charged_entries().next_power_of_two();
         if !(ghost_count / 2 + 1..=ghost_count * 2).contains(&self.state.ghosts.len()) {
             self.state.ghosts = vec![0; ghost_count];
         }

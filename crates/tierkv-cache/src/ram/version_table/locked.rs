@@ -18,6 +18,9 @@ use super::{
 };
 
 const MAX_ENTRIES_PER_BUCKET: usize = 5;
+/// The bucket memory of one entry in a segment that has just grown.
+pub(in super::super) const TABLE_BYTES_PER_ENTRY: usize =
+    (2 * size_of::<Bucket>()).div_ceil(MAX_ENTRIES_PER_BUCKET);
 const MAX_PREFETCH_LINE_COUNT: usize = 16;
 /// A commit releases replaced versions beyond this size itself. Later writes release the rest.
 const MAX_UNRELEASED_BYTES: usize = 512 << 10;
@@ -63,12 +66,6 @@ impl LockedTable<'_> {
 
     pub fn get_entry_count(&self) -> usize {
         self.content.entry_count
-    }
-
-    /// Returns the memory of the buckets.
-    #[inline]
-    pub fn get_table_bytes(&self) -> usize {
-        self.content.bucket_count * size_of::<Bucket>()
     }
 
     pub fn get_replaced_bytes(&self) -> usize {
@@ -175,7 +172,8 @@ impl LockedTable<'_> {
     fn replace_newest(&mut self, entry: Entry, row: OwnedRow, batch: u64) -> (SharedRow, usize) {
         let old_slot = self.get_slot(entry);
         let slot = create_slot(row, batch, old_slot.get_frequency(), old_slot.is_on_probation())
-            .with_flag(old_slot.get_flag());
+            .with_flag(old_slot.get_flag())
+            .with_loaded(old_slot.is_loaded());
         self.get_buckets(entry.directory_index).replace(entry.slot_index, slot);
         // SAFETY: The slot owned this reference, and has been overwritten.
         let old_row = unsafe { get_link(old_slot).take_reference() };
@@ -233,6 +231,12 @@ impl LockedTable<'_> {
 
     pub fn set_eviction_state(&mut self, entry: Entry, frequency: u8, is_on_probation: bool) {
         let slot = self.get_slot(entry).with_state(frequency, is_on_probation);
+        self.get_buckets(entry.directory_index).replace(entry.slot_index, slot);
+    }
+
+    /// Records that a read inserted `entry`. Later versions inherit that.
+    pub fn mark_as_loaded(&mut self, entry: Entry) {
+        let slot = self.get_slot(entry).with_loaded(true);
         self.get_buckets(entry.directory_index).replace(entry.slot_index, slot);
     }
 
@@ -342,7 +346,6 @@ impl LockedTable<'_> {
         let segment = &mut content.segments[segment_index];
         segment.entry_count = slots.len();
         let old_buckets = std::mem::replace(&mut segment.buckets, buckets);
-        content.bucket_count = content.bucket_count + bucket_count - old_buckets.len();
         content.garbage.byte_count += size_of_val(&old_buckets[..]);
         content.garbage.bucket_arrays.push(old_buckets);
     }

@@ -22,7 +22,7 @@ use crossbeam_utils::CachePadded;
 use tierkv_format::Position;
 use tierkv_format::key::get_table_hash;
 
-pub(super) use self::locked::{Cursor, Entry, LockedTable};
+pub(super) use self::locked::{Cursor, Entry, LockedTable, TABLE_BYTES_PER_ENTRY};
 use super::buckets::{Bucket, Buckets, Slot};
 use super::prefetch::{AppendHint, CACHE_LINE_BYTES, prefetch_line, preload_value};
 use super::reclaim::{Guard, Reclaimer};
@@ -92,7 +92,6 @@ struct Content {
     segment_indexes: Vec<u32>,
     segments: Vec<Segment>,
     entry_count: usize,
-    bucket_count: usize,
     /// Oldest first.
     replaced: VecDeque<ReplacedRow>,
     replaced_bytes: usize,
