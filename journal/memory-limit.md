@@ -58,6 +58,8 @@ their table at each retry, was wrong: no flush failed. The steps were `khugepage
 has not answered a write for 3 s. The worst growth then fell from 15.7 to 1.0 MB.
 The run without huge pages had brief spikes of 10 MB when heat summaries failed; they have not recurred since summaries stopped reading whole cache files.
 
+[Retried flushes](bugs/memory-grows-late-in-outage.md) later caused steps of the same size.
+
 ## Short requests for large rows
 
 One node with two threads, 480 namespaces and a limit of 512 MiB. Peak resident memory in MiB, from one run each:

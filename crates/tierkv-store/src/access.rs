@@ -10,12 +10,19 @@ use crate::store::Store;
 
 /// No object has this ETag, so a PUT that requires it changes nothing.
 const UNUSED_ETAG: &str = "\"00000000000000000000000000000000\"";
+const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(3);
 
 impl Store {
     /// Returns when the first request was sent that followed the store's last answer, if there is
     /// one. Reads and writes are tracked separately, and `method` selects which.
     pub fn get_unanswered_since(&self, method: Method) -> Option<Instant> {
         self.executor.traffic.update_unanswered_since(method, |since| *since)
+    }
+
+    /// Returns whether the store has answered no upload for some seconds.
+    pub fn has_upload_outage(&self) -> bool {
+        self.get_unanswered_since(Method::Put)
+            .is_some_and(|time| time.elapsed() > MIN_OUTAGE_DURATION)
     }
 
     /// Sends one GET of `key` if `method` reads, and otherwise one PUT that the store must reject.

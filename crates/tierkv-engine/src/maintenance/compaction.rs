@@ -213,6 +213,7 @@ impl Namespace {
                 Err(error) => {
                     let failure_count = signals.failure_count.fetch_add(1, Ordering::Relaxed) + 1;
                     self.report_error("compaction", &error, failure_count);
+                    Box::pin(self.wait_for_outage_end()).await;
                     if std::mem::replace(&mut is_retry, true) {
                         return (compaction, false);
                     }

@@ -1,6 +1,7 @@
 //! Turning the dirty rows into a sorted run.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::FutureExt;
 use tierkv_format::Manifest;
@@ -78,7 +79,11 @@ impl Namespace {
             // A bounded run count bounds the manifest and the cost of a read.
             let has_room = |_: &_| self.get_tree().is_ok_and(|tree| tree.get_debt() < 1.0);
             self.wait_until_published(has_room).await?;
+            let has_started = AtomicBool::new(false);
             let upload = || async {
+                if has_started.swap(true, Ordering::Relaxed) {
+                    self.wait_for_outage_end().await;
+                }
                 let records =
                     rows.list_records(|records| self.ledger.set_entry_times(records)).await;
                 let input = FlushInput { records, damage: Vec::new(), first_batch, last_batch };

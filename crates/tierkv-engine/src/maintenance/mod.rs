@@ -13,6 +13,7 @@ mod idle_large_values;
 mod log_merge;
 mod log_recovery;
 mod merge_delay;
+mod outage_wait;
 mod periodic;
 pub(crate) mod scrub_limit;
 

@@ -15,6 +15,7 @@ mod ledger_times;
 mod memory;
 mod merged_logs;
 mod model;
+mod outages;
 mod prefix_drops;
 mod reads;
 mod replicas;

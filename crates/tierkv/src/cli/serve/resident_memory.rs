@@ -11,7 +11,6 @@ use mimalloc::sys::{
 use procfs::process::Process;
 use tierkv_engine::Engine;
 use tierkv_node::memory::MemoryBudget;
-use tierkv_store::Method;
 use tokio::sync::watch;
 
 use super::prefault::Prefaulter;
@@ -19,7 +18,6 @@ use super::prefault::Prefaulter;
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Below this limit, the partly used huge pages of each thread waste too much of it.
 const MIN_HUGE_PAGE_LIMIT_BYTES: usize = 2 << 30;
-const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(3);
 const SMALL_PURGE_SIZE_KIB: std::ffi::c_long = 64;
 const IMMEDIATE_PURGE_SIZE_KIB: std::ffi::c_long = 1 << 20;
 /// Freed memory is kept until the limit is near. A negative delay would also prevent forced purges.
@@ -91,8 +89,7 @@ impl MemoryController {
     }
 
     fn check_memory(&mut self) {
-        let is_outage = (self.engine.get_store().get_unanswered_since(Method::Put))
-            .is_some_and(|time| time.elapsed() > MIN_OUTAGE_DURATION);
+        let is_outage = self.engine.get_store().has_upload_outage();
         let has_readers = self.detect_readers();
         // The kernel slowly fills partly used ranges to make huge pages, and memory must stay flat in an outage.
         self.pause_huge_pages(is_outage || has_readers && self.prefaulter.are_huge_faults_slow());
@@ -103,11 +100,13 @@ impl MemoryController {
         let resident_bytes = self.read_resident_bytes();
         let room_bytes = budget.get_purge_threshold_bytes().saturating_sub(resident_bytes);
         let is_near_limit = room_bytes == 0;
-        mimalloc::option_set(mi_option_purge_delay, if is_near_limit { 0 } else { PURGE_DELAY_MS });
-        if is_near_limit {
+        // Kept memory would turn each temporary allocation of an outage into lasting growth.
+        let is_purging = is_near_limit || is_outage;
+        mimalloc::option_set(mi_option_purge_delay, if is_purging { 0 } else { PURGE_DELAY_MS });
+        if is_purging {
             mimalloc::collect(true);
             self.prefaulter.record_purge();
-        } else if room_bytes > MAX_HEADROOM_BYTES && !is_outage {
+        } else if room_bytes > MAX_HEADROOM_BYTES {
             let divisor = if has_readers { LOW_HEADROOM_DIVISOR } else { 1 };
             let headroom_bytes = MAX_HEADROOM_BYTES.min(resident_bytes / 3);
             self.prefaulter.touch_free_memory(headroom_bytes / divisor);
