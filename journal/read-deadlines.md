@@ -22,6 +22,8 @@ The chosen origin needs no threshold. Within one window it precedes no arrival, 
 The first estimate was half of the timeout, but a test with 0.6 s failed: a fast owner frees part of the window before a slow one lets the origin move, so three windows share 1.65 s.
 A failure stops the origin, so a backlog behind it counts from its arrival. That period is measured from the failed read's start: reads that are shed for their age would otherwise prolong it for ever.
 
+[Three later fixes](bugs/cold-reads-exceed-two-seconds.md) keep a node's own delays from moving the origin, and end a read after 1.75 s.
+
 The origin is one value for each connection, so no state of a slot or stream takes part. The entry node's timer alone keeps the promise. An owner's timeout only lets the cached reads behind a cold one succeed.
 A read that has already waited goes through the local executor even on its owner, because that timer cannot end a read that runs in place.
 

@@ -28,7 +28,7 @@ It then discarded its finished downloads, and the next attempt used the cap for 
 ## Fix
 
 While the store is throttled or congested, a takeover repeats its downloads until none has succeeded for 120 s. The tests' takeovers then finish within twice the time that the cap allows for the logs.
-Nothing was changed for the read.
+The [late reads](cold-reads-exceed-two-seconds.md) have their own entry.
 
 ## Cost
 
@@ -52,4 +52,4 @@ The rise suggests a backlog at one of those entry nodes, but the generator does 
 
 ## 40 processes on one machine
 
-`tierkv check --scenario cold-start --nodes 40 --keys 2000000 --read-rate 100000 --threads 4` of `d304b9e3`, on 32 otherwise idle cores, failed only this condition, with 2,075 ms. The entry node's deadline is 1.85 s; the further 225 ms were not traced. It ran once.
+`tierkv check --scenario cold-start --nodes 40 --keys 2000000 --read-rate 100000 --threads 4` of `d304b9e3`, on 32 otherwise idle cores, failed only this condition, with 2,075 ms. The entry node's deadline is 1.85 s; the further 225 ms [were traced later](cold-reads-exceed-two-seconds.md). It ran once.

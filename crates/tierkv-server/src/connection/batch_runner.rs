@@ -188,8 +188,11 @@ impl BatchRunner {
             backlog.start_time.get_or_insert(burst_time);
         }
         // The first request may have been incomplete since an earlier burst.
-        if old_stall == Stall::Input {
-            backlog.input_time = Some(burst_time);
+        if old_stall == Stall::Input
+            && backlog.input_time.replace(burst_time) != Some(burst_time)
+            && let Some(proxy) = &mut session.proxy
+        {
+            proxy.forwarder.record_input_start(burst_time, start_time);
         }
         backlog.begin_step(&self.worker.server, replies, start_time);
         session.write_gate.begin_batch();

@@ -15,7 +15,7 @@ use super::driver::LinkWaker;
 use super::framing::{FrameQueue, RequestTrailer, ResponseTrailer};
 use super::handshake::CONNECT_TIMEOUT;
 use super::{LinkError, LinkEvent, LinkVersion, ResponseSink};
-use crate::connection::{SilenceDetector, WitnessCache};
+use crate::connection::{OwnerPolls, SilenceDetector, WitnessCache};
 use crate::worker::Worker;
 
 /// Caps the estimate of the round-trip time, which grows while a link is idle.
@@ -78,6 +78,7 @@ pub(crate) struct Link {
     pub process_id: u64,
     pub version: LinkVersion,
     pub witness_cache: WitnessCache,
+    pub owner_polls: OwnerPolls,
     pub silence: Arc<SilenceDetector>,
     pub(super) creation_time: Instant,
     pub(super) waker: Arc<LinkWaker>,
@@ -99,6 +100,7 @@ impl Link {
             process_id: peer.identity.process_id,
             version,
             witness_cache: WitnessCache::default(),
+            owner_polls: OwnerPolls::default(),
             silence: Arc::default(),
             creation_time,
             waker,

@@ -12,12 +12,16 @@ const MIN_READER_PAUSE: Duration = Duration::from_millis(100);
 /// After a failure, only a slow reader moves the origin until this many times `read_timeout` after the
 /// start of that command. A command that had no time left so prolongs nothing.
 const FAILURE_RETENTION_FACTOR: u32 = 3;
+/// Input that starts this late has waited for the node, which was busy or paused.
+const MIN_START_DELAY: Duration = Duration::from_millis(50);
+/// The commands that start this soon after such a delay have waited only for the node too.
+const LATE_START_DURATION: Duration = Duration::from_millis(100);
 
 /// Consecutive replies that have left together.
 pub(crate) struct Release {
     pub time: Instant,
-    /// The connection had waited for a command other than a plain read, such as a write.
-    pub starts_with_other_command: bool,
+    /// Until then the connection had waited for a command other than a plain read, such as a write.
+    pub wait_end_time: Option<Instant>,
     /// One of the replies reports a timeout or an overload.
     pub has_failure: bool,
 }
@@ -31,6 +35,8 @@ pub(super) struct Clock {
     failed_start_time: Option<Instant>,
     /// Since when the output has been full.
     full_since: Option<Instant>,
+    /// When the connection last started new input late.
+    late_start_time: Option<Instant>,
 }
 
 impl Clock {
@@ -43,6 +49,19 @@ impl Clock {
     #[inline]
     pub fn get_attempt_time(&self, admission_time: Instant) -> Instant {
         self.resume_time.map_or(admission_time, |time| time.max(admission_time))
+    }
+
+    /// Records that input which arrived at `arrival_time`, behind no other, starts at `now`.
+    #[inline]
+    pub fn record_input_start(&mut self, arrival_time: Instant, now: Instant) {
+        if now >= arrival_time + MIN_START_DELAY {
+            self.late_start_time = Some(now);
+        }
+    }
+
+    fn is_in_late_start(&self, time: Instant) -> bool {
+        self.late_start_time
+            .is_some_and(|start| (start..start + LATE_START_DURATION).contains(&time))
     }
 
     /// `is_output_full` states that unread replies keep further commands from running.
@@ -68,16 +87,15 @@ impl Clock {
         read_timeout: Duration,
     ) {
         let (start_time, admission_time) = command_times.unzip();
-        if release.starts_with_other_command {
-            self.resume_time = Some(release.time);
-        }
+        self.resume_time = self.resume_time.max(release.wait_end_time);
         if release.has_failure {
             self.failed_start_time = self.failed_start_time.max(start_time);
         }
         let get_retention = || FAILURE_RETENTION_FACTOR * read_timeout;
         if self.failed_start_time.is_none_or(|time| release.time >= time + get_retention()) {
-            let is_renewed = release.starts_with_other_command && !release.has_failure;
-            self.origin = self.origin.max(admission_time).max(is_renewed.then_some(release.time));
+            let renewal_time = release.wait_end_time.filter(|_| !release.has_failure);
+            let times = admission_time.into_iter().chain(renewal_time);
+            self.origin = self.origin.max(times.filter(|time| !self.is_in_late_start(*time)).max());
         }
     }
 }

@@ -13,8 +13,9 @@ use crate::failure::Failure;
 const ROUTE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A plain read may wait this long, as for a planned move, before its load gets less than `read_timeout`.
 const ROUTE_GRACE_PERIOD: Duration = Duration::from_millis(150);
-/// The entry node waits this much longer than the owner, whose failures keep the later replies of a stream.
-const RESPONSE_GRACE_PERIOD: Duration = Duration::from_millis(200);
+/// The entry node waits this much and a round trip longer than the owner, whose failures keep the later
+/// replies of a stream. The rest of the promised 2 s covers the delays of a busy event loop.
+const RESPONSE_GRACE_PERIOD: Duration = Duration::from_millis(100);
 /// The same past `CLIENT READTIMEOUT`, beside the round trips.
 const CLIENT_GRACE_PERIOD: Duration = Duration::from_millis(9);
 /// A read that is admitted too late has this time and the round trips to be answered from a cache.
@@ -87,6 +88,12 @@ impl<T> Pipeline<T> {
     #[inline]
     pub fn record_output(&mut self, is_output_full: bool, get_time: impl FnOnce() -> Instant) {
         self.clock.record_output(is_output_full, get_time);
+    }
+
+    /// See [`super::clock::Clock::record_input_start`].
+    #[inline]
+    pub fn record_input_start(&mut self, arrival_time: Instant, now: Instant) {
+        self.clock.record_input_start(arrival_time, now);
     }
 
     /// Records that the owner has ended `batch`, or that its link has failed.
@@ -166,11 +173,14 @@ impl<T> Pipeline<T> {
             }
         };
         let transit_time = u32::from(MAX_REFUSAL_COUNT) * round_trip_time;
-        let deadline = (self.get_read_deadline(command, read_timeout) + RESPONSE_GRACE_PERIOD).max(
-            self.clock.get_attempt_time(command.admission_time)
-                + LATE_ATTEMPT_TIMEOUT
-                + transit_time,
-        );
+        let deadline = (self.get_read_deadline(command, read_timeout)
+            + RESPONSE_GRACE_PERIOD
+            + round_trip_time)
+            .max(
+                self.clock.get_attempt_time(command.admission_time)
+                    + LATE_ATTEMPT_TIMEOUT
+                    + transit_time,
+            );
         let add_grace_period = |time| time + CLIENT_GRACE_PERIOD + transit_time;
         Some(
             self.get_client_deadline(command)

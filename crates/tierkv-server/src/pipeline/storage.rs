@@ -69,8 +69,7 @@ mod tests {
             pipeline.add_started_command(Command::new(0, Access::PlainRead, now, now, ()));
             pipeline.release_storage(&spare);
             assert!(!pipeline.is_empty());
-            let release =
-                Release { time: now, starts_with_other_command: false, has_failure: false };
+            let release = Release { time: now, wait_end_time: None, has_failure: false };
             pipeline.remove_answered(release, std::time::Duration::ZERO, |()| true);
             pipeline.release_storage(&spare);
             assert_eq!(pipeline.get_size_bytes(), 0);

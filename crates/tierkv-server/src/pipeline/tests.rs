@@ -119,7 +119,7 @@ impl Run {
         let results = Vec::from_iter(results.map_while(|(_, result)| result.as_ref()));
         let (time, has_failure) = (self.node.now, results.iter().any(|result| result.is_err()));
         self.answered_count += results.len();
-        let release = Release { time, starts_with_other_command: false, has_failure };
+        let release = Release { time, wait_end_time: None, has_failure };
         let is_answered = |number: &u64| *number < self.answered_count as u64;
         self.pipeline.remove_answered(release, READ_TIMEOUT, is_answered);
     }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tierkv_runtime::instrument::take_probe_counts;
 use tierkv_server::Port;
 use tierkv_store::{Fault, FaultRule, Method};
 use tokio::io::AsyncWriteExt;
@@ -9,7 +10,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::access_rules::{connect_as, load_users};
 use crate::client::{Client, encode_commands};
-use crate::harness::{Deployment, Node};
+use crate::harness::{Deployment, Node, get_namespace};
 use crate::pipelines::create_cold_deployment;
 use crate::proxy_deadlines::{interrupt_namespace, start_distant_nodes};
 
@@ -91,6 +92,57 @@ async fn reads_that_wait_for_an_owner_and_then_for_the_store_fail_in_time() {
             assert_eq!(replies[2], "$null", "{context}");
         }
     }
+}
+
+/// On real processes, the attempts of such reads saturated the event loops, which delayed their deadlines.
+#[tokio::test(start_paused = true)]
+async fn reads_that_wait_for_a_takeover_are_not_all_repeated() {
+    const READ_COUNT: usize = 400;
+    let (_deployment, [entry, owner, _other]) = start_cold_nodes().await;
+    let (tag, mut client) = (owner.find_owned_key(), entry.connect_to_port(Port::Proxy));
+    let keys = (0..).map(|index| format!("absent{index}"));
+    let keys = keys.filter(|key| get_namespace(key) == get_namespace(&tag)).take(READ_COUNT);
+    let reads = Vec::from_iter(keys.map(|key| format!("GET {key}")));
+    take_probe_counts();
+    let ((), replies) = tokio::join!(
+        biased;
+        interrupt_namespace(&owner, &tag, Duration::from_millis(1000)),
+        client.run_pipeline(&reads)
+    );
+    assert_eq!(replies, ["$null"; READ_COUNT]);
+    let refusal_count = take_probe_counts()["server.read_refused_before_takeover"];
+    assert!(refusal_count < 15 * READ_COUNT as u64, "{refusal_count} attempts were refused");
+}
+
+/// The reply of the first command is held with its batch until a read loses its link, after 1 s.
+#[tokio::test(start_paused = true)]
+async fn finished_command_before_a_fetch_does_not_extend_its_deadline() {
+    for command in ["PING", "CLIENT SETNAME scorer"] {
+        let (deployment, [entry, owner, _other]) = start_cold_nodes().await;
+        let read = format!("STRLEN {}cold0", owner.find_owned_key());
+        assert_eq!(entry.connect_to_port(Port::Proxy).call(&read).await, ":100001");
+        deployment.network.block_streams(entry.peer_address, owner.peer_address);
+        let (commands, start_time) = ([command.to_owned(), read], Instant::now());
+        let replies = entry.connect_to_port(Port::Proxy).run_pipeline(&commands).await;
+        assert!(replies[1].starts_with("-UNAVAILABLE"), "{replies:?}");
+        assert!(start_time.elapsed() <= READ_LIMIT, "{:?} behind {command}", start_time.elapsed());
+    }
+}
+
+/// The entry node's thread stops for 800 ms after the fetch has arrived.
+#[tokio::test(start_paused = true)]
+async fn delay_of_the_entry_node_does_not_extend_the_deadline_of_a_fetch() {
+    let (deployment, [entry, owner, _other]) = start_cold_nodes().await;
+    let (tag, mut client) = (owner.find_owned_key(), entry.connect_to_port(Port::Proxy));
+    let fetch = [format!("GET {}absent", entry.find_owned_key()), format!("STRLEN {tag}cold0")];
+    assert_eq!(client.run_pipeline(&fetch).await, ["$null", ":100001"]);
+    deployment.network.block_streams(entry.peer_address, owner.peer_address);
+    let start_time = Instant::now();
+    client.send(&fetch).await;
+    tokio::time::advance(Duration::from_millis(800)).await;
+    let replies = client.receive_replies(2).await;
+    assert!(replies[0] == "$null" && replies[1].starts_with("-UNAVAILABLE"), "{replies:?}");
+    assert!(start_time.elapsed() <= READ_LIMIT, "{:?}", start_time.elapsed());
 }
 
 /// The link is closed after 1 s of silence, and the next one carries both reads in one batch.

@@ -42,6 +42,8 @@ pub(super) struct NodeEnvironment<'a> {
     pub cached_links: &'a mut [Option<CachedLink>],
     pub routes: Option<RouteSnapshot>,
     pub used_links: &'a mut UsedLinks,
+    /// One of `used_links` has recently refused a read for lack of an owner.
+    pub has_refusing_link: bool,
     /// That of a write which this dispatch has refused for its age, and which continued no queued one.
     pub expired_slot: Option<u16>,
 }
@@ -72,6 +74,7 @@ impl NodeEnvironment<'_> {
             round_trip_time: link.get_round_trip_time(),
             has_streams: link.version == LinkVersion::Current,
         };
+        self.has_refusing_link |= link.owner_polls.retain_recent_refusals(self.now);
         self.used_links.push((destination, link.get_connect_deadline().is_none(), link));
         self.used_links.len() - 1
     }
@@ -158,12 +161,18 @@ impl Environment<Part> for NodeEnvironment<'_> {
                 _ => return Err(Refusal::NoOwner { epoch: 0 }),
             },
         };
+        let epoch = links.get_epoch(namespace);
         match self.used_links[index] {
             // A queued request cannot be withdrawn at the write's deadline.
             (_, false, _) if access != Access::PlainRead => Err(Refusal::Unreachable),
-            (destination, ..) => {
-                Ok(Destination { epoch: links.get_epoch(namespace), ..destination })
+            (_, _, ref link)
+                if self.has_refusing_link
+                    && access == Access::PlainRead
+                    && !link.owner_polls.try_admit_read(namespace, epoch, self.now) =>
+            {
+                Err(Refusal::NoOwner { epoch: 0 })
             }
+            (destination, ..) => Ok(Destination { epoch, ..destination }),
         }
     }
 }

@@ -10,6 +10,7 @@ use futures::FutureExt;
 use tierkv_runtime::instrument::record_probe;
 use tokio::time::{Instant, Sleep, sleep_until};
 
+use super::command_wait::CommandWait;
 use super::destinations::{NodeEnvironment, UsedLinks};
 use super::flights::Flights;
 use super::hedging::Hedges;
@@ -94,6 +95,7 @@ pub(crate) struct Forwarder {
     part_count: usize,
     /// That of the first command that was unanswered at the latest [`Self::record_release`].
     first_sequence: u64,
+    command_wait: CommandWait,
     pub requests: RequestLog,
     timer: Option<Pin<Box<Sleep>>>,
     was_checking_close: bool,
@@ -111,6 +113,7 @@ impl Forwarder {
             unaccepted_bytes: 0,
             part_count: 0,
             first_sequence: 0,
+            command_wait: CommandWait::default(),
             requests: RequestLog::default(),
             timer: None,
             was_checking_close: false,
@@ -193,16 +196,20 @@ impl Forwarder {
         let (first_sequence, recalled) =
             (replies.get_first_sequence(), replies.recall_redirected());
         let old_sequence = std::mem::replace(&mut self.first_sequence, first_sequence);
-        if recalled.is_empty() && old_sequence == first_sequence {
-            return false;
-        }
         let starts_with_read = self.pipeline.get_first_command().is_some_and(|command| {
             command.payload.sequence == old_sequence && command.access == Access::PlainRead
         });
+        if recalled.is_empty() && old_sequence == first_sequence {
+            if !starts_with_read && !replies.is_empty() {
+                self.command_wait.record_poll(replies.has_first_command_ended());
+            }
+            return false;
+        }
         let now = Instant::now();
         let release = Release {
             time: now,
-            starts_with_other_command: old_sequence < first_sequence && !starts_with_read,
+            wait_end_time: (self.command_wait.take_end_time(now))
+                .filter(|_| old_sequence < first_sequence && !starts_with_read),
             has_failure: std::mem::take(&mut replies.has_released_failure),
         };
         self.pipeline.remove_answered(release, worker.server.config.read_timeout.get(), |part| {
@@ -223,6 +230,16 @@ impl Forwarder {
             self.refuse_command(number, refusal, now);
         }
         true
+    }
+
+    /// Call it before the first batch of input that has waited behind no other.
+    #[inline]
+    pub(in crate::connection) fn record_input_start(
+        &mut self,
+        arrival_time: Instant,
+        now: Instant,
+    ) {
+        self.pipeline.record_input_start(arrival_time, now);
     }
 
     /// Call it before each admission or dispatch, and after replies have been sent.
@@ -255,6 +272,7 @@ impl Forwarder {
             cached_links: &mut worker.cached_links.lock(),
             routes: None,
             expired_slot: None,
+            has_refusing_link: false,
             used_links: &mut used_links,
         });
         has_progress |= self.send_batches(state, &used_links, now);

@@ -17,7 +17,7 @@ use crate::connection::write_gate::{MAX_CONTINUATION_COUNT, get_reply_deadline};
 use crate::failure::{Cause, Failure};
 use crate::handlers::add_once_element;
 use crate::link::{LinkError, LinkEvent, ResponseHeader, decode_outcome};
-use crate::pipeline::{CommandNumber, Outcome, Refusal};
+use crate::pipeline::{Access, CommandNumber, Outcome, Refusal};
 
 impl Forwarder {
     /// Returns whether any batch had an event.
@@ -111,7 +111,7 @@ impl Forwarder {
                 max_bytes = reply_bytes.max(max_bytes);
             }
             match outcome {
-                Outcome::Refused(refusal) => self.apply_refusal(number, refusal, state, now),
+                Outcome::Refused(refusal) => self.apply_refusal(key, number, refusal, state, now),
                 _ if !is_valid => self.refuse_command(number, Refusal::Retry, now),
                 Outcome::Completed(range)
                     if self.pipeline.try_finish_command(number, true, now) =>
@@ -222,6 +222,7 @@ impl Forwarder {
 
     fn apply_refusal(
         &mut self,
+        key: usize,
         number: CommandNumber,
         mut refusal: Refusal,
         state: &mut ConnectionState<'_>,
@@ -232,6 +233,16 @@ impl Forwarder {
             (Refusal::NoOwner { epoch }, _) if epoch > command.epoch => {
                 server.links.record_epoch(server.slot_map.get_namespace(command.slot), epoch);
                 refusal = Refusal::Retry;
+            }
+            // A read behind a write shares its refusal, also on a node that serves reads.
+            (Refusal::NoOwner { epoch: 0 }, None)
+                if command.access == Access::PlainRead && command.predecessor.is_none() =>
+            {
+                if let Some(link) = &self.flights.running[key].link {
+                    record_probe("server.read_refused_before_takeover");
+                    let namespace = server.slot_map.get_namespace(command.slot);
+                    link.owner_polls.record_refusal(namespace, command.epoch, now);
+                }
             }
             (Refusal::Overtaken { hold_cause }, Some(write)) => {
                 record_probe("server.forwarded_write_overtaken");

@@ -41,6 +41,14 @@ impl ReplyQueue {
         self.entries.get_entry(self.get_next_sequence() - 1).label.slot
     }
 
+    /// Returns whether the first reply, which must exist, waits at most for the later reads of its batch.
+    #[inline]
+    pub(in crate::connection) fn has_first_command_ended(&self) -> bool {
+        let sequence = self.get_first_sequence();
+        self.entries.get_entry(sequence).is_finished()
+            && self.batches.find_finished(sequence).is_some()
+    }
+
     /// Sets the reply of `sequence` to `range` of `response`. `key` is `None` for a response's first reply.
     #[inline]
     pub(in crate::connection) fn receive_reply(
