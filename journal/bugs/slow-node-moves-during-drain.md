@@ -1,9 +1,9 @@
 # A slow node's namespaces move while their queues drain
 
 - ID: fleet-1
-- State: open
+- State: fixed
 - Found by: the outage scenario on 40 machines
-- Test: none
+- Test: `slow_node_serves_cached_reads_while_the_backlog_of_an_outage_drains` in `crates/tierkv-server/tests/server/slow_stores.rs`
 
 ## Symptom
 
@@ -16,4 +16,11 @@ Those takeovers needed 2 to 9 s, on a store that all nodes' queues kept busy.
 
 ## Fix
 
-Not tried: start no planned move of a namespace whose queue is older than `write_timeout`. The whole drain took 38 s.
+A node refuses planned moves while it has timed-out writes queued after an outage. It does so only for five times `write_timeout` after the outage or the last such commit, so a node whose uploads hang still loses its namespaces.
+A node that is stopping, or that alone lacks the store, does not wait.
+
+Without the fix, the test's reads fail 12 s after the outage.
+
+## Cost
+
+A slow node keeps its namespaces until its queue has drained, and a rebalancing waits as long. A graceful stop during a drain can still fail reads for the time of a takeover.

@@ -61,6 +61,14 @@ impl Engine {
         self.drain.get_progress_time(write_timeout, unanswered_since, Instant::now())
     }
 
+    /// Returns whether the node is committing the backlog of an outage, or is about to. It ends if
+    /// those commits stall.
+    pub fn has_outage_backlog(&self) -> bool {
+        let Some(write_timeout) = &self.config.write_timeout else { return false };
+        self.drain.is_recovering(write_timeout.get(), Instant::now())
+            && self.list_namespaces().iter().any(|namespace| namespace.writer.has_timed_out_write())
+    }
+
     pub fn find_backlog(&self) -> Option<Backlog> {
         if self.get_write_queue_share() > 0.5 {
             return Some(Backlog::WriteQueue);

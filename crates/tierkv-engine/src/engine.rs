@@ -260,9 +260,12 @@ impl Engine {
     }
 
     fn wake_committers(&self) {
-        let namespaces: Vec<_> =
-            self.namespaces.lock().values().filter_map(Weak::upgrade).collect();
-        namespaces.iter().for_each(|namespace| namespace.commit_wakeup.notify_one());
+        self.list_namespaces().iter().for_each(|namespace| namespace.commit_wakeup.notify_one());
+    }
+
+    /// Returns the namespaces that are not fenced.
+    pub(crate) fn list_namespaces(&self) -> Vec<Arc<Namespace>> {
+        self.namespaces.lock().values().filter_map(Weak::upgrade).collect()
     }
 
     pub fn get_statistics(&self) -> EngineStatistics {

@@ -284,6 +284,7 @@ pub(crate) async fn hand_over_namespace(
     let read_only_timeout =
         READ_ONLY_TIMEOUT.max(upload_latency.unwrap_or_default() * TAKEOVER_REQUEST_COUNT);
     let is_possible = upload_latency.is_some()
+        && !is_move_postponed(&ownership)
         && ownership
             .transport
             .ping(&target, ownership.transport.get_probe_attempts())
@@ -306,6 +307,14 @@ pub(crate) async fn hand_over_namespace(
     }
     ownership.node.counters.handovers_total.inc();
     true
+}
+
+/// The backlog of an outage can take longer than [`RELEASE_TIMEOUT`], after which the move would end the
+/// reads. A node that is stopping or lacks the store cannot wait for it.
+fn is_move_postponed(ownership: &Ownership) -> bool {
+    let state = ownership.membership.get_local_member().state;
+    !matches!(state, NodeState::Draining | NodeState::StoreUnreachable)
+        && ownership.node.engine.has_outage_backlog()
 }
 
 /// Returns `None` if the store does not answer an upload.

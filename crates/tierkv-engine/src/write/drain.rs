@@ -33,6 +33,13 @@ impl DrainDetector {
         }
     }
 
+    /// Returns whether a write has recently found the store down, or a drain has recently made progress.
+    pub fn is_recovering(&self, write_timeout: Duration, now: Instant) -> bool {
+        let commit_time = self.late_commits.lock().as_ref().map(|commits| commits.end);
+        let latest_time = commit_time.max(*self.outage_time.lock());
+        latest_time.is_some_and(|time| now - time <= write_timeout * MAX_GAP_FACTOR)
+    }
+
     /// Returns the time of the last late commit during a drain. `unanswered_since` is the store's value for
     /// uploads. An outage ends the drain, so that writes are queued.
     pub fn get_progress_time(

@@ -455,6 +455,11 @@ impl Writer {
         }
     }
 
+    pub fn has_timed_out_write(&self) -> bool {
+        let now_ms = self.context.clock.get_time().now_ms;
+        self.find_exceeded_timeout(&self.state.lock(), now_ms).is_some()
+    }
+
     /// Returns `write_timeout` if the oldest queued write has waited for longer.
     #[inline]
     fn find_exceeded_timeout(&self, state: &WriteState, now_ms: u64) -> Option<Duration> {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use tierkv_cluster::NetworkFaults;
 use tierkv_engine::EngineConfig;
 use tierkv_server::Port;
 use tierkv_store::{Fault, FaultRule, Latency, Method};
@@ -115,6 +116,36 @@ async fn pipeline_is_answered_promptly_while_the_backlog_of_an_outage_drains() {
         }
     };
     tokio::join!(biased; receive_replies, send_chunks);
+}
+
+/// The queue of the slow node needs about 25 s, which is longer than a move waits for it.
+#[tokio::test(start_paused = true)]
+async fn slow_node_serves_cached_reads_while_the_backlog_of_an_outage_drains() {
+    let engine_config = EngineConfig {
+        write_queue_bytes: 50_000_000,
+        write_timeout: Some(Duration::from_secs(3).into()),
+        ..EngineConfig::default()
+    };
+    let deployment = Deployment { engine_config, ..Deployment::default() };
+    let [entry, slow_node, _other] = deployment.start_nodes().await;
+    let (key, mut client) = (slow_node.find_owned_key(), entry.connect_to_port(Port::Proxy));
+    assert_eq!(client.call(&format!("SET {key} 1")).await, "+OK");
+    deployment.backend.set_faults([FaultRule::new(Fault::Unavailable)]);
+    let delay = NetworkFaults { latency: Duration::from_millis(40), ..NetworkFaults::default() };
+    deployment.network.set_sender_faults(slow_node.peer_address, delay);
+    let errors = collect_write_errors(&slow_node, 1000, 30).await;
+    assert!(errors.last().unwrap().1.starts_with("-OOM"), "the queue is not full");
+    assert!(slow_node.cluster.get_status().statistics.is_slow);
+
+    [&entry, &slow_node].iter().for_each(|node| node.backend.set_transfer_rate(2e6));
+    deployment.backend.clear_faults();
+    let start_time = Instant::now();
+    while start_time.elapsed() < Duration::from_secs(90) {
+        let reply = client.call(&format!("GET {key}")).await;
+        assert_eq!(reply, "$1", "{:?} after the outage", start_time.elapsed());
+        sleep(Duration::from_millis(100)).await;
+    }
+    assert!(slow_node.cluster.list_owned_namespaces().is_empty(), "the namespaces did not move");
 }
 
 #[tokio::test(start_paused = true)]
