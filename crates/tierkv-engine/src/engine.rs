@@ -70,6 +70,8 @@ pub struct Engine {
     pub(crate) drain: DrainDetector,
     /// The bytes of the namespaces' own large logs that are encoded and not yet uploaded.
     pub(crate) encoded_log_permits: Arc<Semaphore>,
+    /// Admits one further log, of a namespace without a backlog.
+    pub(crate) excess_log_permit: Arc<Semaphore>,
     pub(crate) streams: StreamRegistry,
     pub(crate) replicas: Arc<ReplicaRegistry>,
     /// Periodic orphan scans run one at a time.
@@ -127,6 +129,7 @@ impl Engine {
             orphan_scan_permit: Semaphore::new(1),
             start_time: tokio::time::Instant::now(),
             is_first_process: false.into(),
+            excess_log_permit: Arc::new(Semaphore::new(1)),
             namespaces: Mutex::default(),
             rollback_guard: Mutex::default(),
             commit_witnesses: Mutex::default(),

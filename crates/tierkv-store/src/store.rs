@@ -64,8 +64,8 @@ impl Store {
         Self { object_length, ..self.clone() }
     }
 
-    /// Returns a handle for logs that many namespaces wait for. One of them at a time may exceed the upload window,
-    /// which the slow uploads of a few namespaces can fill.
+    /// Returns a handle for logs of streams, and of namespaces without a backlog. One of them at a time may exceed the
+    /// upload window, which the slow uploads of a few namespaces can fill.
     pub fn for_shared_logs(&self) -> Self {
         Self { uploads_shared_logs: true, ..self.clone() }
     }

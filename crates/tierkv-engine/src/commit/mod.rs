@@ -17,6 +17,7 @@ mod state;
 mod term;
 mod term_clock;
 mod unlogged_changes;
+mod upload_history;
 
 pub(crate) use committer::{Change, ChangeRequest};
 pub use confirmation::CommitWitnesses;

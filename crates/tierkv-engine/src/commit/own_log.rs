@@ -11,10 +11,11 @@ use tierkv_format::stream::DirectoryEntry;
 use tierkv_runtime::Reservation;
 use tierkv_store::Store;
 use tokio::sync::OwnedSemaphorePermit;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::driver::Log;
 use super::log_chain::PendingDigests;
+use super::upload_history::RunningUpload;
 use crate::log::{LogSegment, MAX_ENCODED_LOG_BYTES};
 use crate::maintenance::UploadScope;
 use crate::namespace::Namespace;
@@ -25,6 +26,8 @@ use crate::write::Batch;
 const MIN_LIMITED_LOG_BYTES: usize = 2 << 20;
 /// An upload that keeps failing delays the logs of other namespaces for at most this long.
 const MAX_PERMIT_DURATION: Duration = Duration::from_secs(20);
+/// A log that may exceed the upload window also takes the node's excess permit after this wait.
+const EXCESS_PERMIT_DELAY: Duration = Duration::from_millis(100);
 
 pub(super) struct OwnLog {
     namespace: Arc<Namespace>,
@@ -35,6 +38,8 @@ pub(super) struct OwnLog {
     encoded: Option<(LogSegment, PositionDigest, Reservation)>,
     /// Held from the encoding of a large log until the end of its upload.
     encoding_permit: Option<OwnedSemaphorePermit>,
+    /// `None` after the upload.
+    running_upload: Option<RunningUpload>,
     /// Protects the segment from garbage collection until a published manifest names it.
     pub uploads: Arc<UploadScope>,
 }
@@ -45,6 +50,7 @@ impl OwnLog {
         batch: Arc<Batch>,
         required_batch: u64,
         pending_digests: Arc<Mutex<PendingDigests>>,
+        running_upload: RunningUpload,
     ) -> Self {
         let clock_ms = namespace.get_time_ms();
         Self {
@@ -54,12 +60,32 @@ impl OwnLog {
             pending_digests,
             encoded: None,
             encoding_permit: None,
+            running_upload: Some(running_upload),
             uploads: namespace.create_upload_scope(),
         }
     }
 
     pub fn get_segment(&self) -> Option<&LogSegment> {
         self.encoded.as_ref().map(|(segment, ..)| segment)
+    }
+
+    fn may_exceed_window(&self) -> bool {
+        self.running_upload.as_ref().is_some_and(RunningUpload::may_exceed_window)
+    }
+
+    async fn acquire_encoding_permit(&self, byte_count: usize) -> Option<OwnedSemaphorePermit> {
+        let (engine, permit_count) =
+            (&self.namespace.engine, byte_count.min(MAX_ENCODED_LOG_BYTES / 3) as u32);
+        let excess_permit = async {
+            sleep(EXCESS_PERMIT_DELAY).await;
+            self.may_exceed_window().then_some(())?;
+            engine.excess_log_permit.clone().acquire_owned().await.ok()
+        };
+        tokio::select! {
+            biased;
+            permit = engine.encoded_log_permits.clone().acquire_many_owned(permit_count) => permit.ok(),
+            Some(permit) = excess_permit => Some(permit),
+        }
     }
 
     fn feed_replicas(&self) {
@@ -111,9 +137,7 @@ impl Log for OwnLog {
         // After an outage, the copies of all namespaces' batches would double the memory of the queue.
         let byte_count = self.batch.estimate_log_bytes();
         if byte_count >= MIN_LIMITED_LOG_BYTES {
-            let permit_count = byte_count.min(MAX_ENCODED_LOG_BYTES / 3) as u32;
-            let permit = engine.encoded_log_permits.clone().acquire_many_owned(permit_count);
-            self.encoding_permit = permit.await.ok();
+            self.encoding_permit = self.acquire_encoding_permit(byte_count).await;
         }
         let id = self.uploads.allocate_log(self.batch.number);
         let segment = LogSegment::encode(id, &records, &self.metadata).await;
@@ -134,6 +158,8 @@ impl Log for OwnLog {
     }
 
     async fn upload(&mut self, store: &Store) {
+        let store = &if self.may_exceed_window() { store.for_shared_logs() } else { store.clone() };
+        let _running_upload = self.running_upload.take();
         if let Some((segment, ..)) = &mut self.encoded {
             let allocate_id = || self.uploads.allocate_log(self.batch.number);
             let mut upload =

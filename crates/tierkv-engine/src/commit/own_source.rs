@@ -11,6 +11,7 @@ use super::driver::LogSource;
 use super::log_chain::{LogChain, PendingDigests};
 use super::own_log::OwnLog;
 use super::sequencer::{Demand, Sequencer};
+use super::upload_history::{RunningUpload, UploadHistory};
 use crate::engine::Engine;
 use crate::namespace::Namespace;
 use crate::stream::{EndedMembership, Membership, StreamHandle};
@@ -40,6 +41,7 @@ pub(super) struct OwnSource {
     chain: LogChain,
     /// Shared with the tasks that encode batches.
     pending_digests: Arc<Mutex<PendingDigests>>,
+    upload_history: Arc<Mutex<UploadHistory>>,
 }
 
 impl OwnSource {
@@ -51,6 +53,7 @@ impl OwnSource {
             stream: None,
             earliest_attach: Instant::now(),
             chain: LogChain::new(published.last_batch),
+            upload_history: Arc::default(),
             pending_digests: Arc::new(PendingDigests::new(&published).into()),
         }
     }
@@ -112,7 +115,8 @@ impl OwnSource {
     pub fn create_log(&mut self, batch: Arc<Batch>) -> OwnLog {
         let required_batch =
             self.chain.add_batch(batch.number, batch.get_key_count() > 0, batch.is_clearing);
-        OwnLog::new(&self.namespace, batch, required_batch, self.pending_digests.clone())
+        let upload = RunningUpload::start(self.upload_history.clone());
+        OwnLog::new(&self.namespace, batch, required_batch, self.pending_digests.clone(), upload)
     }
 
     /// Makes the stream look at the namespace's flushed batch, and at whether it is fenced.

@@ -181,10 +181,8 @@ async fn slow_log_uploads_of_two_namespaces_fail_no_write_to_another() {
     check_writes_beside_slow_namespaces(1 << 20).await;
 }
 
-/// Known issue: journal/bugs/slow-namespace-delays-stream.md
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a write to a healthy namespace failed")]
-async fn known_bug_slow_log_uploads_of_two_namespaces_fail_no_direct_commit_of_another() {
+async fn slow_log_uploads_of_two_namespaces_fail_no_direct_commit_of_another() {
     check_writes_beside_slow_namespaces(4 << 20).await;
 }
 
