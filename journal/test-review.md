@@ -31,7 +31,7 @@ The seven changes in [scenarios.md](scenarios.md#where-the-test-was-wrong):
 | Hedges are counted from one sample later | As strict: no node can react before the first refusal, and the limit is unchanged |
 | The churn must send 99% of its writes | Stricter |
 | Overlapping GETs are counted for each node and interval | Stricter: other intervals' hedges excuse nothing. Two nodes cannot share a fetch |
-| The outage's nodes get more threads | **Still weaker**: with 2 threads a 1 GB queue missed the drain limit, and with 32 the memory limit failed once. Run both again |
+| The outage's nodes get more threads | Restored: one thread above four nodes, and otherwise two |
 
 ## Changes since 0d1a70d
 
@@ -85,7 +85,7 @@ All verdicts come from reading. Moved helpers, new signatures and added cases ar
 |---|---|---|
 | Cluster, `rollback.rs` (14a388f) | A node that has served a copy need not serve the original again | **Weaker**, with the rule: the assertion is an expected failure, because [its fix restored deleted keys](bugs/rollback-guard-shared-with-copy.md). A running original is tested and passes |
 | The same | The test of a backup at a new location was deleted | As strict: the guard no longer knows a location, and two tests refuse an outdated copy |
-| `tierkv check`, outage (0de82c6) | Through the endpoint, writes may also get `UNAVAILABLE` | **Weaker**, with the promise: since eb92bf5 at most one for 50 `INDETERMINATE` replies, whatever its cause. The cluster port's condition, the required `OOM` and the 5 s are unchanged |
+| `tierkv check`, outage (0de82c6) | Through the endpoint, writes may also get `UNAVAILABLE` | Restored: [only `INDETERMINATE` and `OOM`](bugs/endpoint-writes-expire-in-outage.md) are allowed on every port |
 | Cluster, `overwritten_claims.rs` (909ed12) | The planted bug runs without reachable witnesses instead of with them | Restored by 406059e, and stricter: all eight scenarios must detect it. They now have a store latency of 20 ms, so that no round fences the owner before its swap |
 | Server, `hidden_closes.rs`, `delayed_writes.rs` (cd958f0) | Without TLS, a `SET` whose FIN is lost is an expected failure; the tests of reply probes were deleted | **Weaker** than 38da1e9, whose [fix was undone](bugs/abandoned-write-with-hidden-close.md), and stricter than before it. 4fe7b30 restored the planted bug `no_client_proof`, and with TLS the cases of a later `SET` and of an `HSET` with its `EXPIRE` |
 | Process, `bulk/resuming.rs` (87e0b4f) | An expected failure must now pass, but its write waits 10 ms | Stricter than the expected failure. A write within the kernel's tick of the import's start is not checked, and [can be replaced](bugs/bulk-import-replaces-early-writes.md) |

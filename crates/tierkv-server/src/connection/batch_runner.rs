@@ -12,7 +12,7 @@ use super::cpu_prefetch::CpuPrefetcher;
 use super::flow_control::FlowControl;
 use super::input::Next;
 use super::limits::{
-    Limits, REDUCED_LIMITS, REPLY_BYTES_PER_STEP, Step, may_start_late_write,
+    DEFAULT_LIMITS, Limits, REDUCED_LIMITS, REPLY_BYTES_PER_STEP, Step, may_start_late_write,
     try_reserve_whole_step,
 };
 use super::load_window::LoadWindow;
@@ -298,7 +298,12 @@ impl BatchRunner {
                         && may_start_late_write(&batch, session.replies.get_entry_count())))
                 || cost.request_bytes >= limits.request_bytes
                 || cost.read_count >= limits.read_count
-                || session.proxy.as_ref().is_some_and(|proxy| proxy.forwarder.is_full(&limits))
+                || session.proxy.as_ref().is_some_and(|proxy| {
+                    proxy.forwarder.is_full(&limits)
+                        && (write.is_none()
+                            || proxy.forwarder.is_full(&DEFAULT_LIMITS)
+                            || !self.flow_control.try_exceed_share(&batch))
+                })
             {
                 break;
             }

@@ -135,6 +135,16 @@ impl FlowControl {
         delay.is_none()
     }
 
+    /// Returns whether a write may exceed its connection's share of the client buffers. In an outage no
+    /// reply frees that share, so the write would expire although the write queue has room.
+    #[cold]
+    pub fn try_exceed_share(&mut self, batch: &RequestBatch) -> bool {
+        if !batch.is_late() {
+            self.resume_time = Some(batch.get_late_time());
+        }
+        batch.is_late() && !self.worker.server.is_client_memory_scarce()
+    }
+
     fn is_draining(&self, now: Instant) -> bool {
         let server = &self.worker.server;
         let progress_time = server.engine.get_drain_progress_time();

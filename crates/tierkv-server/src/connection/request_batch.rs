@@ -73,7 +73,12 @@ impl RequestBatch {
     /// Returns whether its writes have waited for a quarter of `write_timeout`.
     #[inline]
     pub fn is_late(&self) -> bool {
-        (self.start_time - self.arrival.time) * 4 >= self.deadline - self.arrival.time
+        self.start_time >= self.get_late_time()
+    }
+
+    #[inline]
+    pub fn get_late_time(&self) -> Instant {
+        self.arrival.time + (self.deadline - self.arrival.time) / 4
     }
 
     /// Returns one reading of the validated time for all requests.

@@ -38,20 +38,22 @@ fn node_stays_within_its_limit_under_load_and_in_an_outage() {
     cluster.store.set_faults(json!([{"fault": "unavailable"}]));
     client.retried_codes.clear();
     let replies = client.run_commands(&create_writes(0..30_000));
-    // Once a commit has timed out, the rest of one pipeline is too old, so only further ones fill the queue.
-    assert!(matches!(replies.last().unwrap().get_error_code(), Some("OOM" | "UNAVAILABLE")));
-    for start in (0..30_000).step_by(1000) {
-        let mut client = cluster.create_client();
-        client.retried_codes.clear();
-        let replies = client.run_commands(&create_writes(start..start + 1000));
-        for code in replies.iter().map(Reply::get_error_code) {
-            assert!(matches!(code, Some("OOM" | "UNAVAILABLE" | "INDETERMINATE")), "{code:?}");
-        }
-        if start == 29_000 {
-            assert_eq!(replies[0].get_error_code(), Some("OOM"));
-        }
-    }
+    assert_eq!(replies.last().unwrap().get_error_code(), Some("OOM"));
     let peak_kib = read_peak_resident_kib(&cluster);
     assert!(peak_kib <= LIMIT_KIB, "peak resident memory is {peak_kib} KiB");
+    cluster.kill_all_nodes();
+}
+
+/// On 32 busy cores, the heaps of 32 event loops took the node above to 290 MiB.
+#[test]
+fn default_thread_count_follows_the_memory_limit() {
+    let mut cluster =
+        Cluster::start_with_default_sizes(StoreKind::StandIn, "--memory-limit 128MiB");
+    let pid = cluster.nodes[0].as_ref().unwrap().child.id();
+    let tasks = std::fs::read_dir(format!("/proc/{pid}/task")).unwrap();
+    let names =
+        tasks.filter_map(|task| std::fs::read_to_string(task.ok()?.path().join("comm")).ok());
+    let loop_names = BTreeSet::from_iter(names.filter(|name| name.starts_with("tierkv-loop-")));
+    assert!((1..=2).contains(&loop_names.len()), "{loop_names:?}");
     cluster.kill_all_nodes();
 }

@@ -59,13 +59,12 @@ pub fn run(args: &Args, report: &mut Report) -> anyhow::Result<()> {
     let memtable_bytes = (args.write_queue_limit.as_u64() / 16).min(64 * MIB);
     let memory_cache_bytes = (3 * hot_bytes).max(16 * MIB);
     let cold_bytes = 2 * (3 * memtable_bytes + hot_bytes + memory_cache_bytes);
-    let core_count = std::thread::available_parallelism()?.get();
     let settings = vec![
         ("memory-cache", format_size(memory_cache_bytes)),
         ("disk-cache", format_size(hot_bytes)),
         ("memtable-size", format_size(memtable_bytes)),
         ("write-queue-limit", args.write_queue_limit.as_u64().to_string()),
-        ("threads", (core_count / usize::from(node_count)).max(1).to_string()),
+        ("threads", if node_count > 4 { "1" } else { "2" }.into()),
     ];
     let options = DeploymentOptions {
         node_count,
@@ -313,14 +312,8 @@ fn check_outage(
         format!("{offered_rate}/s"),
     );
     report.require("no write is acknowledged without the store", inner.writes == 0, inner.writes);
-    // The endpoint refuses a write that has waited for an earlier one of its connection and slot.
-    let queued_count = outage.write_errors.get("INDETERMINATE").copied().unwrap_or(0);
-    let max_unavailable_count = if args.direct { 0 } else { queued_count / 50 };
-    let has_allowed_codes = outage.write_errors.iter().all(|(code, count)| {
-        code == "OOM"
-            || code == "INDETERMINATE"
-            || (code == "UNAVAILABLE" && *count <= max_unavailable_count)
-    });
+    let has_allowed_codes =
+        outage.write_errors.keys().all(|code| code == "OOM" || code == "INDETERMINATE");
     let has_expected_codes = has_allowed_codes && outage.write_errors.contains_key("OOM");
     report.require(
         "writes get INDETERMINATE, then OOM",
