@@ -7,6 +7,8 @@ const MIB: usize = 1 << 20;
 pub const MIN_LIMIT_BYTES: usize = 128 * MIB;
 /// The program, the allocator's pages of each thread, and the SSD cache's insert buffer.
 const FIXED_RESERVE_BYTES: usize = 96 * MIB;
+/// Each thread's heap keeps several MiB that other threads have freed, and more while it lacks CPU time.
+const LIMIT_BYTES_PER_THREAD: usize = 64 * MIB;
 
 /// The sizes that the operator chose. The others follow from the limit.
 #[derive(Clone, Copy, Debug, Default)]
@@ -161,6 +163,11 @@ impl MemoryBudget {
         ]
         .into_iter()
         .fold(0, usize::saturating_add)
+    }
+
+    /// Returns the most event loops whose heaps `reserve_bytes` covers.
+    pub fn get_max_thread_count(&self) -> usize {
+        self.limit_bytes / LIMIT_BYTES_PER_THREAD
     }
 
     /// Returns the resident memory above which the allocator must not keep freed memory.

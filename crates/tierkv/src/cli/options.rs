@@ -230,7 +230,7 @@ pub struct ServeOptions {
     #[arg(long, help_heading = "Security")]
     pub direct_writes: bool,
 
-    /// Threads that serve clients [default: the number of cores]
+    /// Threads that serve clients [default: the number of cores, and at most one for each 64 MiB of --memory-limit]
     #[arg(long, help_heading = "Resources", value_name = "COUNT")]
     #[arg(value_parser = |text: &str| parse_count(text, 1024))]
     pub threads: Option<usize>,

@@ -1,5 +1,7 @@
 //! `--memory-limit` against the kernel's count of resident memory.
 
+use std::collections::BTreeSet;
+
 use serde_json::json;
 
 use crate::harness::{Cluster, Reply, StoreKind};

@@ -62,7 +62,7 @@ impl ServeOptions {
         Ok(SocketAddr::new(self.listen.ip(), port))
     }
 
-    fn create_network_config(&self) -> Result<NetworkConfig> {
+    fn create_network_config(&self, thread_count: usize) -> Result<NetworkConfig> {
         let tls = match (
             self.tls_certificate.clone(),
             self.tls_key.clone(),
@@ -87,7 +87,7 @@ impl ServeOptions {
             proxy_listen: self.proxy_listen.map_or_else(get_default_proxy_address, Ok)?,
             shard_listen: self.shard_advertise.is_some().then(get_shard_address).transpose()?,
             http_listen: self.http_listen.map_or_else(get_default_http_address, Ok)?,
-            thread_count: self.threads.unwrap_or_else(get_core_count),
+            thread_count,
             io_backend: match self.network_io {
                 NetworkIo::Epoll => IoBackend::Epoll,
                 NetworkIo::IoUring => IoBackend::IoUring,
@@ -137,7 +137,7 @@ impl ServeOptions {
         })
     }
 
-    fn apply_storage_settings(&self, node: &mut NodeConfig) -> Result<()> {
+    fn apply_storage_settings(&self, node: &mut NodeConfig, thread_count: usize) -> Result<()> {
         node.disk_cache_bytes = self.disk_cache as u64;
         node.store_location = self.location.store.trim_end_matches('/').to_owned();
         let NodeConfig { engine, tree, .. } = node;
@@ -146,7 +146,7 @@ impl ServeOptions {
         engine.backup_connector = Some(std::sync::Arc::new(self.location.clone()));
         engine.ledger_key = self.ledger_key_file.as_deref().map(read_ledger_key).transpose()?;
         // A small merge spends most of its time waiting for the store.
-        engine.compaction_concurrency *= self.threads.unwrap_or_else(get_core_count).min(8);
+        engine.compaction_concurrency *= thread_count.min(8);
         engine.gc_grace = self.gc_grace.into();
         engine.orphan_scan_interval = self.orphan_scan_interval.into();
         engine.late_upload_window = self.late_upload_window;
@@ -191,16 +191,18 @@ impl ServeOptions {
         let get_default_peer_address =
             || self.offset_listen_port(PEER_PORT_OFFSET, "--peer-listen");
         let peer_listen = self.peer_listen.map_or_else(get_default_peer_address, Ok)?;
-        let network = self.create_network_config()?;
+        let budget =
+            MemoryBudget::divide(read_machine_memory_bytes()?, self.get_memory_overrides())?;
+        let thread_count =
+            self.threads.unwrap_or_else(|| get_core_count().min(budget.get_max_thread_count()));
+        let network = self.create_network_config(thread_count)?;
         let (password_file, users_file) =
             (self.password_file.as_deref(), self.users_file.as_deref());
         let users = Users::load(password_file, users_file, read_password_variable()?)?;
         network.check_exposure(&users)?;
 
-        let budget =
-            MemoryBudget::divide(read_machine_memory_bytes()?, self.get_memory_overrides())?;
         let mut node = NodeConfig::new(self.create_cluster_config(peer_listen)?, &budget);
-        self.apply_storage_settings(&mut node)?;
+        self.apply_storage_settings(&mut node, thread_count)?;
         node.set_read_timeout(self.read_timeout);
         node.start_timeout = self.start_timeout;
         node.server.write_timeout = self.write_timeout.into();
