@@ -15,7 +15,8 @@ No merge passes a run with unconfirmed or overlapping damage, and flushes stop a
 
 ## Fix
 
-Not counting those runs was rejected without a trial: the manifest and the cost of a lookup would have no bound while new segments keep vanishing.
+An attempt did not count the blocked runs. The expected failure passed, but 100 lost segments left 100 runs: the manifest and the cost of a lookup had no bound while new segments kept vanishing. A higher limit only moves the failure.
+Unchanged, the writes stop at the 56th such run, and all keys are readable again once the objects return.
 Recording the damage sooner is unsafe too: overlapping ranges in one run can never be withdrawn, so wrong 404s would become permanent.
 Restoring the objects or `--drop-damaged` lets the runs merge.
 

@@ -15,7 +15,10 @@ The commit evicts those rows before its swap, so that none is stale once the run
 
 ## Fix
 
-None was built. Evicting between the swap and its publication would hold all writes for the whole sweep of the row index. Either way the rows leave RAM at the commit, so an outage that begins one round trip later has the same effect. A full fix must load the new versions of the cached rows before the swap, within the memory limit.
+An attempt evicted the rows between the swap and its publication. The expected failure passed, but writes are held in that interval, and the sweep of one million cached rows took 0.75 s with no other work on its loop.
+A namespace with a few GB in RAM would so fail writes in every healthy import, and the attempt was dropped.
+
+Either way the rows leave RAM at the commit, so an outage that begins one round trip later has the same effect. A full fix must load the new versions of the cached rows before the swap, within the memory limit. That was not built.
 
 ## Cost
 

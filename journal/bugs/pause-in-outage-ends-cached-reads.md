@@ -17,6 +17,9 @@ An operator [may have forgotten them](forgotten-node-serves-stale-reads.md) duri
 
 None. A plain `node forget` no longer needs this rule, but a frozen machine is easily taken for one that is off. Without the rule, that mistake serves deleted values.
 
+An attempt let paused witnesses vote for a paused owner. The expected failure then passed, and `paused_nodes_that_were_forgotten_do_not_confirm_each_other_in_an_outage` failed.
+No rule passes both: in each, the nodes wake up, reach only each other, and cannot learn whether the store answered others during their pause.
+
 ## Cost
 
 None.
