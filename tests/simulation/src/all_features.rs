@@ -171,11 +171,17 @@ async fn change_rows(world: Arc<World>, stop: CancellationToken) -> Vec<Row> {
 
 /// Repeats `command` until it succeeds.
 async fn complete_command(client: &mut Client, tag: u64, command: &str) -> Reply {
-    let deadline = Instant::now() + PROGRESS_TIMEOUT;
+    let (deadline, mut failure) = (Instant::now() + PROGRESS_TIMEOUT, None);
     loop {
         match client.send_command(tag, command).await {
             reply @ (Some(Reply::Error(_)) | None) => {
-                client.world.check_deadline(deadline, || format!("a command got {reply:?}")).await
+                // The redirect of a random node would hide the owner's error.
+                let is_redirect =
+                    matches!(&reply, Some(Reply::Error(error)) if error.starts_with("MOVED"));
+                if !is_redirect || failure.is_none() {
+                    failure = reply;
+                }
+                client.world.check_deadline(deadline, || format!("a command got {failure:?}")).await
             }
             Some(reply) => return reply,
         }
