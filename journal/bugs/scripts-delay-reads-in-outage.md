@@ -1,9 +1,9 @@
-# In an outage, read-only scripts fail on cached keys, and delay other reads
+# In an outage, read-only scripts failed on cached keys, and delayed other reads
 
 - ID: 0.3/history-7, 0.3/history-8, 0.3/history-9
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: the expected failures `test_known_bug_later_read_only_scripts_do_not_delay_a_cold_read`, `test_known_bug_read_only_script_reads_a_cached_key_with_a_queued_write`, `test_known_bug_fetches_of_one_script_do_not_delay_a_cold_read` in `tests/known_bugs/test_outages.py`
+- Test: `crates/tierkv-server/tests/server/read_only_scripts.rs`, and the three tests of scripts in `tests/known_bugs/test_outages.py`
 
 ## Symptom
 
@@ -15,8 +15,13 @@ While the store hung:
 
 ## Cause
 
-`EVAL_RO` runs in the write queue, with `write_timeout` from its own start, and the plain reads of its batch wait for it. Each call repeats a failed fetch of the script with a new timeout.
+`EVAL_RO` ran in the write queue, with `write_timeout` from its own start, and the plain reads of its batch waited for it. Each call repeated a failed fetch of the script with a new timeout.
 
 ## Fix
 
-Not tried.
+A read-only script runs on a read of the published state, with the deadlines of other reads (U6). A failed fetch of a script answers every call that had arrived by then.
+
+## Cost
+
+A later command of the same connection and slot waits for a script that loads rows, because that script may still read any key of the slot. A write was ordered behind it before, too.
+A script with a watch, or behind an unanswered write of its connection, still runs in the write queue.

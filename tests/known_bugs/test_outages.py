@@ -3,8 +3,6 @@
 import signal
 import time
 
-import pytest
-
 from connection import Command, ErrorReply
 from deployment import Deployment, check_promise
 
@@ -38,8 +36,7 @@ def check_cold_read_ends(deployment: Deployment, commands: list[Command], positi
     check_promise(seconds < 3, f"the cold read failed after {seconds:.1f} s")
 
 
-@pytest.mark.known_bug("0.3/history-7")
-def test_known_bug_later_read_only_scripts_do_not_delay_a_cold_read(
+def test_later_read_only_scripts_do_not_delay_a_cold_read(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     cold_key, counter = create_cold_row(deployment)
@@ -48,8 +45,7 @@ def test_known_bug_later_read_only_scripts_do_not_delay_a_cold_read(
     check_cold_read_ends(deployment, [("GET", cold_key), *[read, ("GET", counter)] * 3], 0)
 
 
-@pytest.mark.known_bug("0.3/history-8")
-def test_known_bug_read_only_script_reads_a_cached_key_with_a_queued_write(
+def test_read_only_script_reads_a_cached_key_with_a_queued_write(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     connection = deployment.create_cluster()
@@ -59,8 +55,7 @@ def test_known_bug_read_only_script_reads_a_cached_key_with_a_queued_write(
     check_promise(reply == "1", f"the script got: {reply}")
 
 
-@pytest.mark.known_bug("0.3/history-9")
-def test_known_bug_fetches_of_one_script_do_not_delay_a_cold_read(
+def test_fetches_of_one_script_do_not_delay_a_cold_read(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     cold_key, counter = create_cold_row(deployment)

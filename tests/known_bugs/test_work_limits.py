@@ -1,5 +1,7 @@
 """The limits on scripts and transactions must refuse long work, and only that."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 from connection import Command, ErrorReply, list_errors
 from deployment import Deployment, check_promise
 
@@ -65,3 +67,20 @@ def test_script_is_not_charged_for_the_plain_commands_of_its_transaction(
         assert not isinstance(replies, ErrorReply), replies
         errors = list_errors(replies)
     check_promise(not errors, f"{len(errors)} of {script_count} scripts got: {set(errors)}")
+
+
+def test_long_read_only_script_does_not_block_its_event_loop(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    connection = deployment.create_cluster(threads=1)
+    # Comparing long strings takes few steps, so the script uses its whole CPU time.
+    script = "local a, b = ('x'):rep(1e6), ('x'):rep(1e6) .. 'y' while a < b do end"
+    keys = (1, "key") if has_trigger else (0,)
+    with ThreadPoolExecutor(1) as executor:
+        reply = executor.submit(deployment.connect().run_command, "EVAL_RO", script, *keys)
+        initial_cpu_seconds, ping_count = deployment.read_cpu_seconds(), 0
+        while not reply.done():
+            connection.run_checked(("PING",))
+            ping_count += deployment.read_cpu_seconds() - initial_cpu_seconds > 0.1
+    assert "exceeded" in reply.result()
+    check_promise(ping_count >= 10, f"{ping_count} PINGs were answered beside the script")

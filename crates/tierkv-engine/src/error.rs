@@ -19,7 +19,7 @@ impl ReadError {
         Self::Tree(TreeError::Corrupt { object: object.into() })
     }
 
-    pub(crate) fn for_disputed_time() -> Self {
+    pub fn for_disputed_time() -> Self {
         tierkv_runtime::instrument::record_probe("engine.reply_depends_on_disputed_time");
         let reason = "the clocks disagree, and the result depends on the time; see `tierkv status`";
         Self::Tree(TreeError::Unavailable(reason.into()))

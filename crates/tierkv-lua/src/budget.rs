@@ -40,26 +40,39 @@ impl CpuClock {
 }
 
 /// The steps that scripts have used.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub struct Budget {
     step_count: u64,
+    max_step_count: u64,
     /// The CPU time of the scripts that have ended.
     earlier_cpu_time: Duration,
     /// It measures only the running script, because other commands can run between two scripts.
     cpu_clock: CpuClock,
 }
 
+impl Default for Budget {
+    fn default() -> Self {
+        Self::with_limit(MAX_STEP_COUNT)
+    }
+}
+
 impl Budget {
+    /// The error of a script that exceeds a lower limit still names [`MAX_STEP_COUNT`], so discard it.
+    pub fn with_limit(max_step_count: u64) -> Self {
+        let (step_count, earlier_cpu_time, cpu_clock) = Default::default();
+        Self { step_count, max_step_count, earlier_cpu_time, cpu_clock }
+    }
+
     pub fn get_step_count(&self) -> u64 {
-        self.step_count.min(MAX_STEP_COUNT)
+        self.step_count.min(self.max_step_count)
     }
 
     pub fn add_steps(&mut self, step_count: u64) {
         self.step_count = self.step_count.saturating_add(step_count);
     }
 
-    pub(crate) fn is_exhausted(&self) -> bool {
-        self.step_count > MAX_STEP_COUNT
+    pub fn is_exhausted(&self) -> bool {
+        self.step_count > self.max_step_count
     }
 
     pub(crate) fn add_cpu_time(&mut self) {

@@ -49,6 +49,11 @@ pub trait Executor: Send + Sync {
     #[track_caller]
     fn spawn(&self, class: TaskClass, future: BoxFuture<'static, ()>);
 
+    /// Runs `job` outside the event loops. A simulation has none, and runs it at once.
+    fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
+        job();
+    }
+
     fn report_backlog(&self) -> BacklogReport {
         BacklogReport::default()
     }
@@ -171,6 +176,17 @@ impl Env {
         let (task, driver) = Task::wrap(future);
         self.executor.spawn(class, driver.boxed());
         task
+    }
+
+    /// Runs `job`, which may take long without yielding, on another thread. The caller bounds the number
+    /// of such jobs. Returns `None` if `job` panics or the process is ending.
+    pub async fn run_blocking<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> Option<T> {
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        self.executor.spawn_blocking(Box::new(move || drop(sender.send(job()))));
+        receiver.await.ok()
     }
 
     /// Starts a task that runs to completion.

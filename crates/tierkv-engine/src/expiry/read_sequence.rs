@@ -47,6 +47,10 @@ impl ReadSequence {
             .unwrap_or(0)
     }
 
+    pub fn has_unfinished_read(&self) -> bool {
+        self.turns.as_ref().is_some_and(|turns| !turns.lock().is_empty())
+    }
+
     pub(crate) fn add_read(&mut self, keys: &[Key<'_>], last_batch: u64) -> ReadTurn {
         self.next_number += 1;
         let (turns, number) = (self.turns.get_or_insert_default().clone(), self.next_number);

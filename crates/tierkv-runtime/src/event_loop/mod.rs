@@ -95,6 +95,10 @@ impl Executor for EventLoops {
         self.scheduler.spawn(class, future);
     }
 
+    fn spawn_blocking(&self, job: Box<dyn FnOnce() + Send>) {
+        tokio::task::spawn_blocking(job);
+    }
+
     fn report_backlog(&self) -> BacklogReport {
         self.scheduler.report_backlog()
     }

@@ -87,6 +87,10 @@ pub(crate) struct PendingWrites {
 }
 
 impl PendingWrites {
+    pub fn is_empty(&self) -> bool {
+        self.keys.is_empty()
+    }
+
     /// Keys that share a position count as one key, which only delays a read.
     #[inline]
     pub fn get_key_use(&self, position: Position) -> KeyUse {

@@ -19,6 +19,7 @@ mod lost_watches;
 mod once_element;
 mod proxy;
 pub(crate) mod read;
+mod read_script;
 mod read_transaction;
 mod replica;
 mod scripts;
@@ -46,6 +47,7 @@ use self::library::Library;
 use self::lost_watches::WatchGuard;
 pub(crate) use self::once_element::add_once_element;
 use self::proxy::Proxy;
+use self::read_script::ReadScripts;
 pub(crate) use self::replica::{ReplicaRounds, start_replica_batch};
 use self::scripts::{ScriptLookup, find_script_command};
 use self::transaction::{OpenTransaction, WatchedKeys};
@@ -143,6 +145,7 @@ pub(crate) struct Session {
     watched_keys: WatchedKeys,
     watch_guard: WatchGuard,
     script_lookup: ScriptLookup,
+    read_scripts: ReadScripts,
     pub read_sequence: tierkv_engine::ReadSequence,
     /// A command without a key is running, and later commands wait for it.
     is_behind_barrier: bool,
@@ -194,6 +197,7 @@ impl Session {
             read_sequence: Default::default(),
             watch_guard: WatchGuard::new(connect_time),
             script_lookup: ScriptLookup::Idle,
+            read_scripts: ReadScripts::default(),
             is_behind_barrier: false,
             waited_sequences: 0..0,
         }
@@ -282,6 +286,9 @@ impl Session {
     /// Starts a command outside a transaction on this node.
     #[inline(always)]
     fn start_local_command(&mut self, request: &Request<'_>, cache_guard: &Guard) -> HandlerResult {
+        if self.read_scripts.is_blocking(request) {
+            return Ok(Flow::Blocked(Wait::Replies));
+        }
         match request.command.kind {
             CommandKind::Read => self.start_read(request, cache_guard),
             CommandKind::Write => self.start_write(request),
@@ -293,7 +300,7 @@ impl Session {
     fn start_other_command(&mut self, request: &Request<'_>) -> HandlerResult {
         match request.command.id {
             _ if request.command.is_write() => self.start_write(request),
-            CommandId::EvalRo => self.start_write(request),
+            CommandId::EvalRo => self.start_read_only_call(request),
             CommandId::Script => self.start_script_command(request),
             CommandId::Once => self.start_once(request),
             CommandId::Erasure => self.start_erasure_query(request),

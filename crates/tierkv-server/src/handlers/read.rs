@@ -51,7 +51,7 @@ pub(crate) struct ReadDeadlines {
 
 impl Session {
     #[inline]
-    fn get_read_deadlines(&self, batch: &RequestBatch) -> ReadDeadlines {
+    pub(super) fn get_read_deadlines(&self, batch: &RequestBatch) -> ReadDeadlines {
         let read_timeout = self.worker.server.config.read_timeout.get();
         ReadDeadlines {
             start_time: batch.start_time,
@@ -207,7 +207,7 @@ impl Session {
     }
 
     #[cold]
-    fn delay_large_read(&mut self, request: &Request<'_>, reply_bytes: usize) -> Flow {
+    pub(super) fn delay_large_read(&mut self, request: &Request<'_>, reply_bytes: usize) -> Flow {
         match self.reply_gate.credit_bytes {
             Some(credit_bytes) if reply_bytes > credit_bytes => {
                 Flow::Blocked(Wait::Credit { reply_bytes: reply_bytes as u32 })
@@ -269,32 +269,46 @@ pub(crate) async fn finish_read(
 ) -> OperationResult {
     let render_reply = |snapshot: &Snapshot| render_snapshot(&worker, protocol, snapshot, &render);
     let snapshot = wait_for_snapshot(&worker, read, cost, deadlines, render_reply).await?;
-    let check_size = |byte_count: usize| {
-        let is_refused =
-            byte_count > LARGE_REPLY_BYTES && worker.server.is_client_memory_exhausted();
-        if is_refused { Err(Failure::ClientBuffersFull) } else { Ok(()) }
-    };
-    check_size(count_value_bytes(&snapshot))?;
+    check_reply_size(&worker, count_value_bytes(&snapshot))?;
     // A reply can be much larger than its rows.
     let reply = render_snapshot(&worker, protocol, &snapshot, &render);
-    check_size(reply.len()).map(|()| reply)
+    check_reply_size(&worker, reply.len()).map(|()| reply)
+}
+
+pub(super) fn check_reply_size(worker: &Worker, byte_count: usize) -> Result<(), Failure> {
+    let is_refused = byte_count > LARGE_REPLY_BYTES && worker.server.is_client_memory_exhausted();
+    if is_refused { Err(Failure::ClientBuffersFull) } else { Ok(()) }
 }
 
 /// Waits for the rows and for the confirmation. `render_reply` tells whether the reply depends on an
 /// uncertain expiry.
 pub(super) async fn wait_for_snapshot(
     worker: &Worker,
-    StartedRead { mut read, confirmation, guard }: StartedRead,
+    StartedRead { read, confirmation, guard }: StartedRead,
     cost: Cost,
     deadlines: ReadDeadlines,
     render_reply: impl Fn(&Snapshot) -> Vec<u8>,
+) -> Result<Snapshot, Failure> {
+    let is_same_reply =
+        |left: &Snapshot, right: &Snapshot| render_reply(left) == render_reply(right);
+    let snapshot = wait_for_rows(worker, &guard, read, cost, deadlines, is_same_reply).await?;
+    finish_confirmation(worker, &guard, confirmation, snapshot.required_clock_ms, deadlines)
+        .await?;
+    Ok(snapshot)
+}
+
+pub(super) async fn wait_for_rows(
+    worker: &Worker,
+    guard: &NamespaceGuard,
+    mut read: Read,
+    cost: Cost,
+    deadlines: ReadDeadlines,
+    is_same_reply: impl Fn(&Snapshot, &Snapshot) -> bool,
 ) -> Result<Snapshot, Failure> {
     if let Some(deadline) = deadlines.client {
         read =
             guard.get_namespace().limit_read(read, cost.read_count, cost.request_bytes, deadline);
     }
-    let is_same_reply =
-        |left: &Snapshot, right: &Snapshot| render_reply(left) == render_reply(right);
     let result = match (read, deadlines.backlog) {
         (read, Some(deadline)) => {
             // An overdue load is not started, so that it sends no request to the store.
@@ -309,25 +323,33 @@ pub(super) async fn wait_for_snapshot(
         (read, None) => read.wait_for_reply(is_same_reply).await,
     };
     let (namespace, start_time) = (guard.get_namespace().get_id(), deadlines.start_time);
-    let snapshot = match result {
-        Ok(snapshot) => snapshot,
+    match result {
+        Ok(snapshot) => Ok(snapshot),
         Err(ReadError::NotOwner) => {
-            return Err(Failure::Redirect(worker.find_redirect_since(namespace, start_time).await));
+            Err(Failure::Redirect(worker.find_redirect_since(namespace, start_time).await))
         }
-        Err(error) => return Err(Box::pin(worker.convert_read_error(&guard, error)).await),
-    };
-    let required_clock_ms = snapshot.required_clock_ms;
+        Err(error) => Err(Box::pin(worker.convert_read_error(guard, error)).await),
+    }
+}
+
+pub(super) async fn finish_confirmation(
+    worker: &Worker,
+    guard: &NamespaceGuard,
+    confirmation: Confirmation,
+    required_clock_ms: u64,
+    deadlines: ReadDeadlines,
+) -> Result<(), Failure> {
     if confirmation.try_finish(required_clock_ms) != Some(Ok(())) {
         Box::pin(worker.wait_for_confirmation(
-            namespace,
+            guard.get_namespace().get_id(),
             confirmation,
             required_clock_ms,
-            start_time,
+            deadlines.start_time,
             deadlines.confirmation,
         ))
         .await?;
     }
-    Ok(snapshot)
+    Ok(())
 }
 
 /// Returns the output of `render`.

@@ -16,8 +16,9 @@ use tierkv_commands::{
 use tierkv_format::Feature;
 use tierkv_lua::{ScriptDigest, check_script, parse_digest};
 use tierkv_runtime::instrument::record_probe;
+use tokio::time::Instant;
 
-use super::write::{ScriptCaller, ScriptRunner};
+use super::write::{Script, ScriptCaller};
 use super::{Flow, HandlerResult, Refusal, Session, Wait, get_keyword, refuse_subcommand};
 use crate::connection::Request;
 use crate::failure::Failure;
@@ -34,13 +35,22 @@ const ONCE_COMMAND_INDEX: usize = 3;
 
 type FetchResult = Result<StoredScript, Failure>;
 
+pub(super) struct FailedLookup {
+    time: Instant,
+    failure: Failure,
+    /// The call that started the fetch has got `failure`.
+    is_reported: bool,
+}
+
 /// The search for the script of an `EVALSHA`.
 #[derive(Default)]
 pub(super) enum ScriptLookup {
     #[default]
     Idle,
     Fetching(Box<(ScriptDigest, BoxFuture<'static, FetchResult>)>),
-    Fetched(Box<(ScriptDigest, FetchResult)>),
+    Fetched(Box<(ScriptDigest, StoredScript)>),
+    /// The store failed at this time. That answers every call that had arrived by then.
+    Failed(Box<FailedLookup>),
 }
 
 /// Returns the index of the name of the script command that `request` is or wraps.
@@ -92,7 +102,14 @@ impl Session {
     pub fn poll_script_fetch(&mut self, context: &mut Context<'_>) -> bool {
         let ScriptLookup::Fetching(fetch) = &mut self.script_lookup else { return false };
         let Poll::Ready(result) = fetch.1.as_mut().poll(context) else { return false };
-        self.script_lookup = ScriptLookup::Fetched(Box::new((fetch.0, result)));
+        self.script_lookup = match result {
+            Ok(script) => ScriptLookup::Fetched(Box::new((fetch.0, script))),
+            Err(failure) => {
+                // The reads behind the call have waited too.
+                let time = *self.replies.last_load_failure.insert(Instant::now());
+                ScriptLookup::Failed(Box::new(FailedLookup { time, failure, is_reported: false }))
+            }
+        };
         true
     }
 
@@ -115,7 +132,7 @@ impl Session {
         let call = if index == 0 { *request } else { self.resolve_once_command(request)? };
         let stored_text;
         let text = if matches!(call.command.id, CommandId::EvalSha | CommandId::EvalShaRo) {
-            stored_text = match self.find_script_text(call.arguments.get(1)) {
+            stored_text = match self.find_script_text(&call) {
                 Ok(Some(text)) => text,
                 Ok(None) => return Ok(Flow::Blocked(Wait::Session)),
                 // ioredis answers a command's `NOSCRIPT` with an `EVAL` outside the transaction.
@@ -136,10 +153,9 @@ impl Session {
         } else if index > 0 {
             return Err(Refusal::Fixed("ERR ONCE needs a script that declares a key"));
         }
-        let scripts = self.worker.server.scripts.clone();
-        let mut runner = ScriptRunner::new(&scripts);
-        runner.run_without_keys(expanded.command, expanded.arguments, &mut self.get_writer());
-        Ok(self.finish_gated_reply(request))
+        let mut script = Script::default();
+        script.add_command(expanded, &self.worker.server)?;
+        Ok(self.start_keyless_script(request, script))
     }
 
     /// Returns `arguments` with an `EVAL` or `EVAL_RO` of `text` at `index`, and with the caller.
@@ -172,16 +188,26 @@ impl Session {
     }
 
     /// Returns `None` while the script is being fetched.
-    fn find_script_text(&mut self, digest: &[u8]) -> HandlerResult<Option<Bytes>> {
-        let digest = parse_digest(digest).ok_or(Refusal::Fixed(NO_SCRIPT_ERROR))?;
-        let (server, lookup) = (&self.worker.server, std::mem::take(&mut self.script_lookup));
+    fn find_script_text(&mut self, call: &Request<'_>) -> HandlerResult<Option<Bytes>> {
+        let digest = parse_digest(call.arguments.get(1)).ok_or(Refusal::Fixed(NO_SCRIPT_ERROR))?;
+        let server = &self.worker.server;
         if let Some(text) = server.scripts.get_cached_text(&digest) {
+            match &mut self.script_lookup {
+                ScriptLookup::Failed(lookup) => lookup.is_reported = true,
+                lookup => *lookup = ScriptLookup::Idle,
+            }
             return Ok(Some(text));
+        } else if let ScriptLookup::Failed(lookup) = &mut self.script_lookup
+            && (!std::mem::replace(&mut lookup.is_reported, true)
+                // The input time of a continuous stream is only a lower bound.
+                || (call.batch.get_input_time() < lookup.time
+                    && lookup.time.elapsed() < server.config.read_timeout.get()))
+        {
+            return Err(Refusal::Formatted(lookup.failure.describe(0).to_string()));
         }
-        self.script_lookup = match lookup {
+        self.script_lookup = match std::mem::take(&mut self.script_lookup) {
             ScriptLookup::Fetched(fetch) if fetch.0 == digest => {
-                let refuse = |failure: Failure| Refusal::Formatted(failure.describe(0).to_string());
-                return require_text(fetch.1.map_err(refuse)?).map(Some).map_err(Refusal::Fixed);
+                return require_text(fetch.1).map(Some).map_err(Refusal::Fixed);
             }
             ScriptLookup::Fetching(fetch) if fetch.0 == digest => ScriptLookup::Fetching(fetch),
             _ => {

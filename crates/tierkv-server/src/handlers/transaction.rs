@@ -175,19 +175,13 @@ impl Session {
         } else if transaction.is_cross_slot {
             return Err(Refusal::CrossSlot);
         }
-        match transaction.slot {
-            _ if is_watch_lost => return Ok(self.refuse_lost_watch(request, &transaction)),
-            None => {
-                let server = self.worker.server.clone();
-                transaction.script.run_without_keys(&server, &mut self.get_writer());
-            }
-            Some(slot) => {
-                let flow = self.start_local_transaction(request, slot, &mut transaction.script);
-                self.transaction = Some(transaction).filter(|_| matches!(flow, Flow::Blocked(_)));
-                return Ok(flow);
-            }
-        }
-        Ok(self.finish_gated_reply(request))
+        let flow = match transaction.slot {
+            _ if is_watch_lost => self.refuse_lost_watch(request, &transaction),
+            None => self.start_keyless_script(request, std::mem::take(&mut transaction.script)),
+            Some(slot) => self.start_local_transaction(request, slot, &mut transaction.script),
+        };
+        self.transaction = Some(transaction).filter(|_| matches!(flow, Flow::Blocked(_)));
+        Ok(flow)
     }
 
     /// Takes `script` unless the request is blocked.
@@ -197,6 +191,11 @@ impl Session {
         slot: u16,
         script: &mut Script,
     ) -> Flow {
+        if script.is_read_only() && script.has_lua_script {
+            return self.start_read_script(request, slot, script);
+        } else if self.read_scripts.is_running(slot) {
+            return Flow::Blocked(Wait::Replies);
+        }
         match self.can_use_published_state(script) {
             true => self.start_read_transaction(request, slot, script),
             false => self.submit_script(request, slot, script),

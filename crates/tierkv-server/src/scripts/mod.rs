@@ -8,6 +8,7 @@ mod cache;
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Once, Weak};
+use std::thread::available_parallelism;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,6 +18,7 @@ use tierkv_format::SLOT_COUNT;
 use tierkv_lua::{MemoryReservation, ScriptDigest, SharedMemory, compute_digest};
 use tierkv_runtime::{MemoryPool, TaskClass};
 use tierkv_store::StoreError;
+use tokio::sync::Semaphore;
 
 use self::bucket::ScriptBucket;
 pub(crate) use self::bucket::{LoadError, StoredScript};
@@ -40,6 +42,8 @@ struct FailedFetch {
 pub(crate) struct Scripts {
     pub engine: Arc<Engine>,
     pub audit_log: Option<Arc<AuditLog>>,
+    /// One for each long script that may run outside the event loops.
+    pub thread_permits: Arc<Semaphore>,
     bucket: ScriptBucket,
     memory: SharedMemory,
     /// Running scripts may use as much again as its limit.
@@ -62,6 +66,7 @@ impl Scripts {
             bucket: ScriptBucket::new(engine.get_store().clone()),
             engine,
             audit_log,
+            thread_permits: Semaphore::new(available_parallelism().map_or(1, usize::from)).into(),
             memory: SharedMemory::default(),
             client_memory,
             cache: Mutex::default(),

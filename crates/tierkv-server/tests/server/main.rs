@@ -51,6 +51,7 @@ mod proxy_limits;
 mod proxy_memory;
 mod rate_limits;
 mod read_deadlines;
+mod read_only_scripts;
 mod recreated_keys;
 mod reply_memory;
 mod request_fuzzing;

@@ -41,7 +41,7 @@ pub(super) struct Step {
 }
 
 impl Step {
-    pub fn run_stateless(&self, time: TimeBounds, writer: &mut ReplyWriter<'_>) {
+    fn run_stateless(&self, time: TimeBounds, writer: &mut ReplyWriter<'_>) {
         if let Err(refusal) =
             run_stateless_command(self.command.id, self.arguments.view(), time, writer)
         {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use tierkv_commands::{Arguments, Command, CommandId, CommandKind, ReplyWriter, run_with_seed};
 use tierkv_engine::{TreeError, WriteError};
+use tierkv_format::get_slot;
 use tierkv_lua::{Budget, Host, MAX_STEP_COUNT, Outcome, run_script};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::time::Instant;
@@ -13,6 +14,7 @@ use super::evaluator::{Step, run_data_command};
 use super::keyspace::TransactionKeyspace;
 use super::script_caller::ScriptCaller;
 use crate::handlers::client::{run_stateless_command, write_time};
+use crate::handlers::read_script::PublishedRows;
 use crate::scripts::Scripts;
 use crate::security::{AuditEvent, Denial, KeyDigest, KeyRights, list_erased_keys};
 
@@ -66,7 +68,7 @@ impl Choices {
 
 /// What the discarded runs of one request have used.
 #[derive(Default)]
-pub(super) struct EarlierRuns {
+pub(crate) struct EarlierRuns {
     run_count: u32,
     second_run_time: Option<Instant>,
     choices: Option<Choices>,
@@ -79,7 +81,7 @@ pub(super) struct EarlierRuns {
 /// Runs the scripts of one run of a request, which share their limits.
 pub(crate) struct ScriptRunner<'a> {
     scripts: &'a Scripts,
-    budget: Budget,
+    pub budget: Budget,
     choices: Choices,
     undeclared_bytes: usize,
     /// Only the first refusal of a request is logged.
@@ -89,7 +91,7 @@ pub(crate) struct ScriptRunner<'a> {
 }
 
 impl<'a> ScriptRunner<'a> {
-    pub fn new(scripts: &'a Scripts) -> Self {
+    fn new(scripts: &'a Scripts) -> Self {
         Self {
             scripts,
             budget: Budget::default(),
@@ -102,10 +104,7 @@ impl<'a> ScriptRunner<'a> {
     }
 
     /// An error is the reason why the request must not run again.
-    pub(super) fn start_run(
-        scripts: &'a Scripts,
-        earlier: &mut EarlierRuns,
-    ) -> Result<Self, WriteError> {
+    pub fn start_run(scripts: &'a Scripts, earlier: &mut EarlierRuns) -> Result<Self, WriteError> {
         let EarlierRuns { run_count, step_count, undeclared_bytes, has_logged_refusal, .. } =
             *earlier;
         if step_count > MAX_TOTAL_STEP_COUNT || undeclared_bytes > MAX_UNDECLARED_BYTES {
@@ -128,7 +127,7 @@ impl<'a> ScriptRunner<'a> {
     }
 
     /// Returns the erasures of this run, if the node has an audit log.
-    pub(super) fn finish_run(self, earlier: &mut EarlierRuns) -> Option<AuditEvent> {
+    pub fn finish_run(self, earlier: &mut EarlierRuns) -> Option<AuditEvent> {
         earlier.run_count += 1;
         earlier.choices = Some(self.choices);
         earlier.step_count += self.budget.get_step_count();
@@ -138,13 +137,15 @@ impl<'a> ScriptRunner<'a> {
         self.erasure
     }
 
-    pub fn run_without_keys(
+    /// Runs a script that changes nothing. `rows` is absent if its request has no key.
+    pub fn run_on_rows(
         &mut self,
         command: &Command,
         arguments: Arguments<'_>,
+        rows: Option<&mut PublishedRows<'_>>,
         writer: &mut ReplyWriter<'_>,
     ) {
-        self.run_call(command, arguments, None, writer);
+        self.run_call(command, arguments, rows.map_or(Keys::None, Keys::Published), writer);
     }
 
     pub(super) fn run_on_keyspace(
@@ -163,7 +164,8 @@ impl<'a> ScriptRunner<'a> {
         }
         let savepoint = keyspace.transaction.create_savepoint();
         self.budget.add_steps(savepoint.get_key_count() as u64 * SAVEPOINT_STEPS_PER_KEY);
-        let outcome = self.run_call(step.command, step.arguments.view(), Some(keyspace), writer);
+        let outcome =
+            self.run_call(step.command, step.arguments.view(), Keys::Queued(keyspace), writer);
         keyspace.transaction.finish_script_call();
         if outcome == Outcome::Failed && !is_bug_planted("failed_script_keeps_writes") {
             record_probe("server.script_rolled_back");
@@ -178,7 +180,7 @@ impl<'a> ScriptRunner<'a> {
         &mut self,
         command: &Command,
         arguments: Arguments<'_>,
-        keyspace: Option<&mut TransactionKeyspace<'_, '_>>,
+        keys: Keys<'_, '_, '_>,
         writer: &mut ReplyWriter<'_>,
     ) -> Outcome {
         let (call, caller) = ScriptCaller::split_call(command, arguments);
@@ -188,7 +190,7 @@ impl<'a> ScriptRunner<'a> {
             rights: KeyRights::decode_rights(caller.encoded_rights)
                 .filter(|_| !is_bug_planted("script_ignores_rights")),
             may_write: command.is_write(),
-            keyspace,
+            keys,
             choices: &mut self.choices,
             undeclared_bytes: &mut self.undeclared_bytes,
             has_logged_refusal: &mut self.has_logged_refusal,
@@ -206,13 +208,20 @@ impl<'a> ScriptRunner<'a> {
     }
 }
 
+/// The data on which a script runs.
+enum Keys<'a, 'k, 't> {
+    /// The request has no key, and so no slot.
+    None,
+    Queued(&'a mut TransactionKeyspace<'k, 't>),
+    Published(&'a mut PublishedRows<'k>),
+}
+
 struct ScriptHost<'a, 'k, 't> {
     scripts: &'a Scripts,
     caller: ScriptCaller<'a>,
     rights: Option<KeyRights>,
     may_write: bool,
-    /// Absent if the request has no key, and so no slot.
-    keyspace: Option<&'a mut TransactionKeyspace<'k, 't>>,
+    keys: Keys<'a, 'k, 't>,
     choices: &'a mut Choices,
     undeclared_bytes: &'a mut usize,
     has_logged_refusal: &'a mut bool,
@@ -236,14 +245,18 @@ impl Host for ScriptHost<'_, '_, '_> {
             return Err("ERR This command is not allowed from script");
         }
         self.check_rights(command, arguments).map_err(Denial::get_message)?;
-        command.get_keys(arguments).try_for_each(|key| match &self.keyspace {
-            None => Err("ERR a script that uses keys must declare one, which selects its slot"),
-            Some(keyspace)
-                if keyspace.hash_key(key).get_slot() == keyspace.transaction.get_slot() =>
-            {
-                Ok(())
+        let is_in_slot = |key| match &self.keys {
+            Keys::None => {
+                Err("ERR a script that uses keys must declare one, which selects its slot")
             }
-            Some(_) => Err("ERR Script attempted to access keys that do not hash to the same slot"),
+            Keys::Queued(keyspace) => {
+                Ok(keyspace.hash_key(key).get_slot() == keyspace.transaction.get_slot())
+            }
+            Keys::Published(rows) => Ok(get_slot(key) == rows.slot),
+        };
+        command.get_keys(arguments).try_for_each(|key| match is_in_slot(key)? {
+            true => Ok(()),
+            false => Err("ERR Script attempted to access keys that do not hash to the same slot"),
         })
     }
 
@@ -268,7 +281,24 @@ impl Host for ScriptHost<'_, '_, '_> {
             self.run_keyless_command(command.id, arguments, writer);
             return Some(0);
         }
-        let keyspace = self.keyspace.as_mut()?;
+        let seed = self.choices.create_seed(self.scripts);
+        let mut add_undeclared_key = |key: &[u8]| {
+            record_probe("server.script_reads_undeclared_key");
+            *self.undeclared_bytes += key.len() + LOAD_OVERHEAD_BYTES;
+            (*self.undeclared_bytes <= MAX_UNDECLARED_BYTES).then_some(())
+        };
+        let keyspace = match &mut self.keys {
+            Keys::None => return None,
+            Keys::Queued(keyspace) => keyspace,
+            Keys::Published(rows) => {
+                for key in command.get_keys(arguments) {
+                    if !rows.require_key(key) {
+                        add_undeclared_key(key)?;
+                    }
+                }
+                return Some(run_with_seed(seed, || rows.run_command(command, arguments, writer)));
+            }
+        };
         *self.has_undeclared_key = *self.has_undeclared_key
             || command.get_keys(arguments).any(|key| !self.declared_keys.contains(&key));
         if command.needs_old_value(arguments) {
@@ -278,13 +308,10 @@ impl Host for ScriptHost<'_, '_, '_> {
                     keyspace.transaction.record_script_read(hashed_key);
                 }
                 if !keyspace.transaction.require_input(hashed_key) {
-                    record_probe("server.script_reads_undeclared_key");
-                    *self.undeclared_bytes += key.len() + LOAD_OVERHEAD_BYTES;
-                    (*self.undeclared_bytes <= MAX_UNDECLARED_BYTES).then_some(())?;
+                    add_undeclared_key(key)?;
                 }
             }
         }
-        let seed = self.choices.create_seed(self.scripts);
         run_with_seed(seed, || run_data_command(command, arguments, keyspace, writer));
         if let Some(log) = &self.scripts.audit_log {
             let keys = list_erased_keys(command, arguments, &self.scripts.engine);
@@ -316,14 +343,15 @@ impl ScriptHost<'_, '_, '_> {
         arguments: Arguments<'_>,
         writer: &mut ReplyWriter<'_>,
     ) {
-        let (time, slot) = match &mut self.keyspace {
-            Some(TransactionKeyspace { transaction, .. }) => {
+        let (time, slot) = match &mut self.keys {
+            Keys::Queued(TransactionKeyspace { transaction, .. }) => {
                 if id == CommandId::Time {
                     transaction.time.record_time_read();
                 }
                 (transaction.time.get_bounds(), Some(transaction.get_slot()))
             }
-            None => (self.scripts.engine.get_time_source().get_time(), None),
+            Keys::Published(rows) => (rows.time, Some(rows.slot)),
+            Keys::None => (self.scripts.engine.get_time_source().get_time(), None),
         };
         match id {
             CommandId::Time if !time.is_disputed() => {

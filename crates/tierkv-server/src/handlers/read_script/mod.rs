@@ -1,0 +1,247 @@
+//! Requests whose Lua scripts change nothing (U6). Like other reads they use the published state, so they
+//! wait for no commit and hold no lock.
+
+mod job;
+mod rows;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tierkv_cluster::{Confirmation, NamespaceGuard};
+use tierkv_commands::CommandId;
+use tierkv_engine::{Read, ReadError, ReadSequence, Snapshot};
+use tierkv_runtime::instrument::{is_bug_planted, record_probe};
+use tokio::sync::{Mutex, watch};
+
+use self::job::{Job, create_empty_snapshot};
+pub(crate) use self::rows::PublishedRows;
+use super::read::{ReadDeadlines, check_reply_size, finish_confirmation, wait_for_rows};
+use super::write::{Script, check_key_count};
+use super::{Flow, HandlerResult, Session, Wait, get_common_slot, route_request};
+use crate::connection::{Cost, OperationResult, Request};
+use crate::failure::Failure;
+use crate::monitoring::CommandLabel;
+use crate::worker::Worker;
+
+/// A request that needs more runs continues as an operation, which yields between them.
+const MAX_IMMEDIATE_RUN_COUNT: usize = 2;
+
+/// A connection's read-only scripts that may still read further keys of their slots.
+#[derive(Default)]
+pub(super) struct ReadScripts {
+    /// The channel of each slot's last script. It closes when that script and those before it have ended,
+    /// and then says whether any of them has read again after its start.
+    last_scripts: BTreeMap<u16, watch::Receiver<bool>>,
+    /// The size of `last_scripts` at which the ended scripts are removed.
+    sweep_threshold: usize,
+    thread_turn: Option<Arc<Mutex<()>>>,
+}
+
+impl ReadScripts {
+    /// Returns whether `request` must wait, because an earlier script could still see its effect, or a
+    /// newer state than it does.
+    #[inline]
+    pub fn is_blocking(&mut self, request: &Request<'_>) -> bool {
+        !self.last_scripts.is_empty()
+            && request.command.id != CommandId::EvalRo
+            && request.first_key.is_some_and(|key| self.is_running(key.get_slot()))
+    }
+
+    pub fn is_running(&mut self, slot: u16) -> bool {
+        if self.last_scripts.get(&slot).is_some_and(|script| script.has_changed().is_err()) {
+            self.last_scripts.remove(&slot);
+        }
+        self.last_scripts.contains_key(&slot) && !is_bug_planted("command_passes_read_script")
+    }
+
+    /// Returns the channels of the new script and of its predecessor.
+    fn add_script(&mut self, slot: u16) -> (watch::Sender<bool>, Option<watch::Receiver<bool>>) {
+        if self.last_scripts.len() > self.sweep_threshold {
+            self.last_scripts.retain(|_, script| script.has_changed().is_ok());
+            self.sweep_threshold = 2 * self.last_scripts.len();
+        }
+        let (sender, receiver) = watch::channel(false);
+        (sender, self.last_scripts.insert(slot, receiver))
+    }
+
+    fn get_thread_turn(&mut self) -> Arc<Mutex<()>> {
+        self.thread_turn.get_or_insert_default().clone()
+    }
+}
+
+impl Session {
+    /// `EVAL_RO` with keys.
+    pub(super) fn start_read_only_call(&mut self, request: &Request<'_>) -> HandlerResult {
+        let (slot, mut script) = (get_common_slot(request)?, Script::default());
+        check_key_count(&self.worker.server, request.key_count)?;
+        script.add_command(request, &self.worker.server)?;
+        Ok(self.start_read_script(request, slot, &mut script))
+    }
+
+    /// Starts a transaction or a script that names no key.
+    pub(super) fn start_keyless_script(&mut self, request: &Request<'_>, script: Script) -> Flow {
+        let cost = Cost { request_bytes: script.size_bytes, read_count: 1 };
+        let mut job = Job::new(self.worker.server.clone(), None, self.protocol, script);
+        if let Ok(Some(reply)) = job.run_once(&create_empty_snapshot()) {
+            self.replies.append_rendered(&reply);
+            return self.finish_gated_reply(request);
+        }
+        let (worker, turn) = (self.worker.clone(), self.read_scripts.get_thread_turn());
+        self.replies.push_operation(CommandLabel::new(request, None), cost, async move {
+            let (.., result) = Box::new(job).run_on_thread(create_empty_snapshot(), &turn).await?;
+            let reply =
+                result.ok().flatten().expect("the second run has all steps, and needs no key");
+            check_reply_size(&worker, reply.len()).map(|()| reply)
+        });
+        Flow::Started
+    }
+
+    /// Takes `script`, which is read-only, unless the request is blocked.
+    pub(super) fn start_read_script(
+        &mut self,
+        request: &Request<'_>,
+        slot: u16,
+        script: &mut Script,
+    ) -> Flow {
+        let (deadlines, has_predecessor) =
+            (self.get_read_deadlines(request.batch), self.read_scripts.is_running(slot));
+        let held = match route_request(&mut self.router, &mut self.replies, request, slot) {
+            Ok(held) => held,
+            Err(flow) => return flow,
+        };
+        let namespace = held.guard.get_namespace();
+        // The write queue orders it after the connection's writes, and knows whether it used the time.
+        if self.write_gate.has_unanswered_write(&self.replies) || namespace.get_time().is_disputed()
+        {
+            return match has_predecessor {
+                true => Flow::Blocked(Wait::Replies),
+                false => self.submit_script(request, slot, script),
+            };
+        } else if !self.replies.writes.is_empty() || self.read_sequence.has_unfinished_read() {
+            // Those reads may answer from queued writes, of a key that this script does not declare.
+            return Flow::Blocked(Wait::Replies);
+        } else if self.reply_gate.is_waiting() {
+            return Flow::Blocked(Wait::Memory);
+        }
+        let (label, declared_count) =
+            (CommandLabel::new(request, Some(slot)), script.read_keys.len());
+        let (server, namespace) = (self.worker.server.clone(), Some(namespace.clone()));
+        let mut job = Job::new(server, namespace, self.protocol, std::mem::take(script));
+        let mut read = job.start_read(&mut self.read_sequence);
+        for _ in 0..MAX_IMMEDIATE_RUN_COUNT {
+            let (Read::Ready(snapshot), false) = (&read, has_predecessor || job.is_long) else {
+                break;
+            };
+            if let Ok(Some(reply)) = job.run_once(snapshot) {
+                self.replies.append_rendered(&reply);
+                let max_reply_bytes = self.reply_gate.get_max_reply_bytes();
+                let Some(reply_bytes) = self.replies.discard_large_reply(max_reply_bytes) else {
+                    self.replies.push_read(label, &held.guard);
+                    return Flow::Started;
+                };
+                *script = job.script;
+                script.read_keys.truncate(declared_count);
+                return self.delay_large_read(request, reply_bytes);
+            }
+            read = job.start_read(&mut self.read_sequence);
+        }
+        let cost =
+            Cost { request_bytes: job.script.size_bytes, read_count: job.script.read_keys.len() };
+        let (has_read_again, predecessor) = self.read_scripts.add_script(slot);
+        let operation = ScriptOperation {
+            worker: self.worker.clone(),
+            guard: held.guard.clone(),
+            cost,
+            deadlines,
+            thread_turn: self.read_scripts.get_thread_turn(),
+            predecessor,
+            has_read_again,
+        };
+        let confirmation = held.guard.join_confirmation(request.batch.ticket);
+        self.replies.push_operation(
+            label,
+            cost,
+            operation.finish(Box::new(job), read, confirmation),
+        );
+        Flow::Started
+    }
+}
+
+/// A request that waits for rows, for a thread, or for an earlier script of its slot.
+struct ScriptOperation {
+    worker: Arc<Worker>,
+    guard: NamespaceGuard,
+    cost: Cost,
+    deadlines: ReadDeadlines,
+    thread_turn: Arc<Mutex<()>>,
+    predecessor: Option<watch::Receiver<bool>>,
+    has_read_again: watch::Sender<bool>,
+}
+
+impl ScriptOperation {
+    async fn finish(
+        mut self,
+        job: Box<Job>,
+        read: Read,
+        confirmation: Confirmation,
+    ) -> OperationResult {
+        let result = self.run_job(job, read).await;
+        // After a failure, the later commands must still follow the earlier scripts.
+        self.wait_for_predecessor().await;
+        let (reply, required_clock_ms) = result?;
+        let Self { worker, guard, deadlines, .. } = &self;
+        let _reservation = worker.server.client_memory.force_reserve(reply.len());
+        finish_confirmation(worker, guard, confirmation, required_clock_ms, *deadlines).await?;
+        Ok(reply)
+    }
+
+    /// Returns the reply, and the clock value on which it depends.
+    async fn run_job(
+        &mut self,
+        mut job: Box<Job>,
+        mut read: Read,
+    ) -> Result<(Vec<u8>, u64), Failure> {
+        loop {
+            let Self { worker, guard, cost, deadlines, .. } = &*self;
+            let has_same_rows = |left: &Snapshot, right: &Snapshot| left.records == right.records;
+            let mut snapshot =
+                wait_for_rows(worker, guard, read, *cost, *deadlines, has_same_rows).await?;
+            let result = if guard.get_namespace().get_time().is_disputed() {
+                Err(tierkv_engine::WriteError::Read(ReadError::for_disputed_time()))
+            } else if job.is_long {
+                let result;
+                (job, snapshot, result) = job.run_on_thread(snapshot, &self.thread_turn).await?;
+                result
+            } else {
+                job.run_once(&snapshot)
+            };
+            match result {
+                Err(error) => {
+                    let deadline = deadlines.start_time + worker.server.config.write_timeout.get();
+                    return Err(worker.convert_write_error(guard, error, deadline).await);
+                }
+                Ok(Some(reply)) => {
+                    check_reply_size(worker, reply.len())?;
+                    let _reservation = worker.server.client_memory.force_reserve(reply.len());
+                    if !self.wait_for_predecessor().await {
+                        return Ok((reply, snapshot.required_clock_ms));
+                    }
+                    record_probe("server.script_follows_repeated_read");
+                }
+                Ok(None) => tokio::task::yield_now().await,
+            }
+            self.has_read_again.send_replace(true);
+            read = job.start_read(&mut ReadSequence::default());
+        }
+    }
+
+    /// Returns whether an earlier script of the slot may have seen a newer state than this one has.
+    async fn wait_for_predecessor(&mut self) -> bool {
+        let Some(mut predecessor) = self.predecessor.take() else { return false };
+        while predecessor.changed().await.is_ok() {}
+        let has_read_again =
+            *predecessor.borrow() && !is_bug_planted("read_script_goes_back_in_time");
+        self.has_read_again.send_modify(|own| *own |= has_read_again);
+        has_read_again
+    }
+}

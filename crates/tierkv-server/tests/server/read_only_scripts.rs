@@ -1,0 +1,132 @@
+//! Read-only scripts, which run on the published state (U6).
+
+use std::time::Duration;
+
+use tierkv_runtime::instrument::{plant_bug, take_probe_counts};
+use tierkv_server::Port;
+use tierkv_store::{Fault, FaultRule};
+use tokio::time::{Instant, sleep};
+
+use crate::harness::{Deployment, Node};
+
+const READ_SCRIPT: &str = "EVAL_RO return(redis.call('GET',ARGV[1])) 1";
+
+/// Returns a node on which `{t}hot` is in RAM, and each of `{t}0` to `{t}99` names the next one and is
+/// only in the store, in a block of its own.
+async fn start_cold_node(table_fault: Fault) -> Node {
+    let mut deployment = Deployment::default();
+    (deployment.tree_config.block_bytes, deployment.disk_cache_bytes) = (1, 0);
+    let [node] = deployment.start_nodes().await;
+    let writes = Vec::from_iter((0..100).map(|index| format!("SET {{t}}{index} {}", index + 1)));
+    node.connect().run_pipeline(&writes).await;
+    for namespace in node.cluster.list_owned_namespaces() {
+        namespace.flush_memtable().await.unwrap();
+    }
+    node.cluster.shut_down().await;
+    let node = deployment.start_node(1).await;
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(node.connect().call("SET {t}hot old").await, "+OK");
+    deployment.backend.set_faults([FaultRule::new(table_fault).with_key("/table/")]);
+    node
+}
+
+#[tokio::test(start_paused = true)]
+async fn script_reads_cached_keys_with_queued_writes_in_an_outage() {
+    let nodes: [_; 3] = Deployment::default().start_nodes().await;
+    nodes[0].connect_to_port(Port::Proxy).call("MSET {k}a 1 {k}b 2").await;
+    sleep(Duration::from_secs(10)).await;
+    nodes.iter().for_each(Node::cut_off_store);
+    let reply = nodes[0].connect_to_port(Port::Proxy).call("MSET {k}a 3 {k}b 4").await;
+    assert!(reply.starts_with("-INDETERMINATE"), "{reply}");
+    let [declared, undeclared] = ["a", "b"].map(|key| format!("{READ_SCRIPT} {{k}}a {{k}}{key}"));
+    for node in &nodes {
+        let steps = [
+            (&*declared, "$1"),
+            (&undeclared, "$2"),
+            ("MULTI", "+OK"),
+            ("GET {k}a", "+QUEUED"),
+            (&undeclared, "+QUEUED"),
+            ("EXEC", "*[$1 $2]"),
+        ];
+        node.connect_to_port(Port::Proxy).check_pipeline(&steps).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn later_write_waits_for_a_script_that_loads_its_rows() {
+    for (bug, expected) in [(None, "$old"), (Some("command_passes_read_script"), "$new")] {
+        plant_bug(bug);
+        for port in [Port::Cluster, Port::Proxy] {
+            for write in [&["SET {t}hot new"][..], &["MULTI", "SET {t}hot new", "EXEC"]] {
+                let node = start_cold_node(Fault::Latency(Duration::from_millis(300))).await;
+                let script = format!("{READ_SCRIPT} {{t}}0 {{t}}hot");
+                let commands = [&[&*script], write].concat();
+                assert_eq!(node.connect_to_port(port).run_pipeline(&commands).await[0], expected);
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn later_reads_are_no_older_than_a_script_that_reads_again() {
+    for (bug, expected) in [(None, "$new"), (Some("read_script_goes_back_in_time"), "$old")] {
+        plant_bug(bug);
+        let node = start_cold_node(Fault::Latency(Duration::from_millis(300))).await;
+        let [slow, fast] = ["0", "hot"].map(|key| format!("{READ_SCRIPT} {{t}}{key} {{t}}hot"));
+        let mut client = node.connect();
+        client.send(&[&*slow, &fast, &fast, "GET {t}hot"]).await;
+        sleep(Duration::from_millis(10)).await;
+        assert_eq!(node.connect().call("SET {t}hot new").await, "+OK");
+        for expected in ["$new", expected, expected, "$new"] {
+            assert_eq!(client.receive().await, expected);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn cold_scripts_of_one_pipeline_load_together_and_fail_together() {
+    for (fault, expected) in
+        [(Fault::Latency(Duration::from_millis(300)), "$"), (Fault::Timeout, "-UNAVAILABLE")]
+    {
+        let (node, start_time) = (start_cold_node(fault).await, Instant::now());
+        let scripts = (0..100).map(|index| format!("{READ_SCRIPT} {{t}}hot {{t}}{index}"));
+        let replies = node.connect().run_pipeline(&Vec::from_iter(scripts)).await;
+        assert!(replies.iter().all(|reply| reply.starts_with(expected)), "{replies:?}");
+        assert!(start_time.elapsed() < Duration::from_secs(2), "{:?}", start_time.elapsed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_chain_of_cold_keys_ends_in_time_and_its_repeat_continues() {
+    for name in ["EVAL_RO", "EVAL"] {
+        let node = start_cold_node(Fault::Latency(Duration::from_millis(10))).await;
+        let script = "local\ti=0\tfor\t_=1,100\tdo\ti=redis.call('GET','{t}'..i)end\treturn\ti";
+        let (mut client, call) = (node.connect(), format!("{name} {script} 1 {{t}}hot"));
+        let mut failure_count = 0;
+        while let reply = client.call(&call).await
+            && reply != "$100"
+        {
+            failure_count += 1;
+            assert!(reply.starts_with("-UNAVAILABLE") && failure_count <= 3, "{name}: {reply}");
+        }
+        assert!(failure_count > 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_long_scripts_leave_the_event_loop() {
+    let [node] = Deployment::default().start_nodes().await;
+    for keys in ["0", "1 k"] {
+        for (iteration_count, expected, is_long) in
+            [("1e3", ":1", false), ("1e6", ":1", true), ("1e9", "-ERR the script exceeded", true)]
+        {
+            take_probe_counts();
+            let script = format!("EVAL_RO for\ti=1,{iteration_count}\tdo\tend\treturn(1) {keys}");
+            node.connect().check_pipeline(&[(&script, expected)]).await;
+            assert_eq!(
+                take_probe_counts().contains_key("server.script_leaves_event_loop"),
+                is_long
+            );
+        }
+    }
+}

@@ -1,0 +1,24 @@
+# A user with the role `read` blocked an event loop for up to 0.5 s with each script
+
+- ID: N17
+- State: fixed, except in a watched transaction
+- Found by: a review of the manual
+- Test: `test_long_read_only_script_does_not_block_its_event_loop` in `tests/known_bugs/test_work_limits.py`, and `only_long_scripts_leave_the_event_loop` in `crates/tierkv-server/tests/server/read_only_scripts.rs`
+
+## Symptom
+
+A runaway `EVAL_RO` stopped every connection of its thread, and every write of its namespace, until it reached its limit.
+
+## Cause
+
+It ran on the event loop, under the namespace's write lock.
+
+## Fix
+
+It [needs no lock](scripts-delay-reads-in-outage.md) now. After 200,000 steps it starts again on another thread. A connection has one such script at a time, and a node one for each core.
+
+A script in a watched transaction must see the write queue, so it stays on the event loop, like a writing script. The manual lists those limits, and promises no isolation of CPU time between users.
+
+## Cost
+
+A long script repeats its first 200,000 steps. If it gets no thread within `write_timeout`, it gets `UNAVAILABLE`.
