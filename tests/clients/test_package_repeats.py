@@ -93,6 +93,22 @@ def test_noscript_is_final_only_for_a_first_attempt(
                 client.execute_once(command, "noscript")
 
 
+@pytest.mark.anyio
+async def test_noscript_is_not_final_with_the_request_id_of_the_caller(url: str) -> None:
+    command, request_id = ("EVALSHA", "0" * 40, 1, "noscript"), tierkv.create_request_id()
+    with tierkv.Client.from_url(url) as client:
+        with pytest.raises(tierkv.IndeterminateError):
+            client.execute_once(*command, request_id=request_id)
+        with pytest.raises(tierkv.IndeterminateError):
+            client.execute_batch([command], request_id=request_id)
+    async with tierkv.AsyncClient(url) as async_client:
+        with pytest.raises(redis.exceptions.NoScriptError):
+            await async_client.write(command)
+        with pytest.raises(tierkv.IndeterminateError) as failure:
+            await async_client.write(command, request_id=request_id)
+    assert isinstance(failure.value.__cause__, redis.exceptions.NoScriptError)
+
+
 @pytest.mark.parametrize(
     ("message", "expected_class"),
     [

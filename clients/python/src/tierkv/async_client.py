@@ -80,8 +80,7 @@ class AsyncClient:
         Several commands form a transaction in one slot, whose reply is a list. Concurrent calls
         share a batch. Cancelling the call does not withdraw a queued write.
         """
-        once_id = resolve_request_id(request_id)
-        return await (await self._own_queue.add_write(commands, once_id, is_submitted=False))
+        return await (await self._own_queue.add_write(commands, request_id, is_submitted=False))
 
     def create_writer(self, *, skip_used_ids: bool = False) -> Writer:
         """Return a writer for one consumer, with its own connection and `max_pending_writes`.

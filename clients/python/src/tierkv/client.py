@@ -50,6 +50,8 @@ class Client:
 
     A write raises `IndeterminateError` if its outcome is still unknown after `retry_timeout`
     seconds, `ErasedError` if its key is erased, and redis-py's `ResponseError` if it is invalid.
+    With the caller's own `request_id`, a refusal such as `NOSCRIPT` or `NOPERM` leaves the outcome
+    unknown, because an earlier call may have run.
     """
 
     def __init__(self, redis: Redis | RedisCluster, *, retry_timeout: float = 30.0) -> None:
@@ -132,7 +134,7 @@ class Client:
             for index, key in enumerate(keys)
         ]
         if len(keys) > 1:
-            self._record_order(keys, batch_id)
+            self._record_order(keys, batch_id, request_id is not None)
         replies: dict[int, Any] = {}
 
         def send_unanswered(batch_id: str, is_repeat: bool) -> list[Any]:
@@ -153,7 +155,7 @@ class Client:
                 raise max(unresolved, key=_rank_uncertainty)
             return [replies[index] for index in range(len(keys))]
 
-        return self._run_once(batch_id, send_unanswered)
+        return self._run_with_id(batch_id, request_id is not None, send_unanswered)
 
     def incrby(self, key: KeyT, amount: int = 1, *, request_id: str | None = None) -> int:
         return int(self.execute_once("INCRBY", key, amount, request_id=request_id))
@@ -199,7 +201,7 @@ class Client:
             raise
         return self._decode(state) == "complete"
 
-    def _record_order(self, keys: Sequence[bytes], batch_id: str) -> None:
+    def _record_order(self, keys: Sequence[bytes], batch_id: str, may_have_run: bool) -> None:
         """Return once `keys` is known to be the only order in which the batch runs."""
 
         def send_order_request(batch_id: str, _: bool) -> None:
@@ -210,7 +212,7 @@ class Client:
                     return
 
         try:
-            self._run_once(batch_id, send_order_request)
+            self._run_with_id(batch_id, may_have_run, send_order_request)
         except UsedRequestIdError as error:
             # The record of the order is erased, and it does not show that any write ran.
             raise ExpiredRequestIdError(batch_id) from error
@@ -247,10 +249,14 @@ class Client:
             failure_count = min(failure_count + 1, 16)
 
     def _run_once(self, request_id: str | None, send: Callable[[str, bool], _Reply]) -> _Reply:
-        """Call `send` with the request ID, and with whether the call is a repeat."""
-        once_id = resolve_request_id(request_id)
+        """Call `send` with the request ID, and with whether an earlier attempt may have run."""
+        return self._run_with_id(resolve_request_id(request_id), request_id is not None, send)
+
+    def _run_with_id(
+        self, once_id: str, may_have_run: bool, send: Callable[[str, bool], _Reply]
+    ) -> _Reply:
         self._encode_command(("ONCE", once_id))
-        attempt_count = 0
+        attempt_count = int(may_have_run)
 
         def send_attempt() -> _Reply:
             nonlocal attempt_count

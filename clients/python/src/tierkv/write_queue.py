@@ -30,7 +30,7 @@ from tierkv.errors import (
     is_write_result,
 )
 from tierkv.pipeline_pool import PipelinePool, yield_if_due
-from tierkv.requests import BACKOFF, Command, get_name
+from tierkv.requests import BACKOFF, Command, get_name, resolve_request_id
 
 _MAX_BATCH_WRITES = 4096
 _MAX_BATCH_BYTES = 4 << 20
@@ -51,6 +51,8 @@ class _Write:
     future: "asyncio.Future[Any]"
     # The caller learns the outcome from `flush`.
     is_submitted: bool
+    # The request ID is the caller's own, so an earlier call may have run.
+    may_have_run: bool
     has_capacity: bool = False
     attempt_count: int = 0
     first_failure_time: float | None = None
@@ -138,7 +140,7 @@ class WriteQueue:
         self.erased_count = 0
 
     async def add_write(
-        self, commands: Sequence[Command], request_id: str, *, is_submitted: bool
+        self, commands: Sequence[Command], request_id: str | None, *, is_submitted: bool
     ) -> "asyncio.Future[Any]":
         """Queue one command or one transaction, after waiting for capacity."""
         if self._is_closed:
@@ -147,7 +149,7 @@ class WriteQueue:
             # With an `IndeterminateError`, a loop that replays on this queue would never end.
             raise RuntimeError("a submit has failed; replay with a new writer from create_writer")
         if self._failure:
-            raise NotSentError(request_id)
+            raise NotSentError(resolve_request_id(request_id))
         write = self._create_write(commands, request_id, is_submitted)
         await self._acquire_capacity(write)
         self._queue.append(write)
@@ -175,8 +177,9 @@ class WriteQueue:
             await self._pool.close()
 
     def _create_write(
-        self, commands: Sequence[Command], request_id: str, is_submitted: bool
+        self, commands: Sequence[Command], own_id: str | None, is_submitted: bool
     ) -> _Write:
+        request_id = resolve_request_id(own_id)
         names = [get_name(command) for command in commands]
         if not names or {"MULTI", "EXEC", "DISCARD", "ONCE"}.intersection(names):
             raise ValueError("commands must be one or more data commands")
@@ -199,6 +202,7 @@ class WriteQueue:
             len(frames),
             future,
             is_submitted,
+            own_id is not None,
         )
 
     async def _acquire_capacity(self, write: _Write) -> None:
@@ -273,7 +277,7 @@ class WriteQueue:
                 unserved_count += has_error_code(result, ["UNAVAILABLE", "INDETERMINATE"])
                 if is_transient(result) and self._record_failure(write) < self._retry_timeout:
                     continue
-                is_repeat = write.attempt_count > 1
+                is_repeat = write.may_have_run or write.attempt_count > 1
                 result = get_outcome_error(result, write.request_id, is_repeat=is_repeat) or result
                 # No repeat can apply a write whose ID has expired.
                 if not is_write_result(result) and not isinstance(result, ExpiredRequestIdError):
