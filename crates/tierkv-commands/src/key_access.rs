@@ -49,7 +49,8 @@ fn get_write_access(id: CommandId, arguments: Arguments<'_>) -> [KeyAccess; 2] {
             options.returns_old_value || matches!(options.key_condition, Condition::IfEqual(_))
         }),
         ZAdd => !reports_old_scores(arguments),
-        SetNx | SetEx | PSetEx | MSet | MSetNx | SetRange | Append | PfAdd => true,
+        // `SETRANGE` can turn a string into a HyperLogLog, whose registers `PFADD` then shows.
+        SetNx | SetEx | PSetEx | MSet | MSetNx | Append | PfAdd => true,
         HSet | HMSet | HSetNx | HSetEx | HDel => true,
         HExpire | HPExpire | HExpireAt | HPExpireAt | HPersist => true,
         // A removal by range shows names and scores, through its count or the rank of a probe member.

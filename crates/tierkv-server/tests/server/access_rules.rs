@@ -270,6 +270,15 @@ async fn recorded_reply_of_a_script_is_only_for_users_with_the_same_rights() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn write_only_user_cannot_turn_a_string_into_a_hyperloglog() {
+    let [node] = create_deployment().start_nodes().await;
+    let script = wrap_in_script("a:k", "SETRANGE a:k 0 HYLL");
+    let steps =
+        [("SET a:k secret", "+OK"), ("SETRANGE a:k 0 HYLL", "-NOPERM"), (&script, "-NOPERM")];
+    connect_as(&node, Port::Proxy, "loader").await.check_pipeline(&steps).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn repeat_with_other_rights_shows_each_failure_and_no_value() {
     let [node] = create_deployment().start_nodes().await;
     let first = "EVAL return{7,{7,7},redis.call('INCRBY','a:{t}',7)} 1 a:{t}";
