@@ -18,7 +18,7 @@ Each undeclared key read as absent and forced a new run, and the 32nd was the la
 The run that will be discarded reads an undeclared key from RAM, so it finds a whole chain of keys. The next run gets them as ordinary inputs, with all checks of expiry and order.
 All runs of a request share one random seed, and the results of `TIME` while the clock has the same millisecond.
 
-Keys outside RAM can still take one run each. After 32 runs and 1.5 s the request gets `UNAVAILABLE` instead of a final error, and its repeat finds the loaded keys in RAM.
+Keys outside RAM can still take one run each. After 32 runs and 1.5 s the request gets `UNAVAILABLE` instead of a final error, and its repeat finds the loaded keys cached; for `EVAL` that needs an SSD cache. The limit on the steps of all runs ends such a chain at several hundred keys.
 
 ## Cost
 

@@ -98,19 +98,16 @@ async fn cold_scripts_of_one_pipeline_load_together_and_fail_together() {
 
 #[tokio::test(start_paused = true)]
 async fn long_chain_of_cold_keys_ends_in_time_and_its_repeat_continues() {
-    for name in ["EVAL_RO", "EVAL"] {
-        let node = start_cold_node(Fault::Latency(Duration::from_millis(10))).await;
-        let script = "local\ti=0\tfor\t_=1,100\tdo\ti=redis.call('GET','{t}'..i)end\treturn\ti";
-        let (mut client, call) = (node.connect(), format!("{name} {script} 1 {{t}}hot"));
-        let mut failure_count = 0;
-        while let reply = client.call(&call).await
-            && reply != "$100"
-        {
-            failure_count += 1;
-            assert!(reply.starts_with("-UNAVAILABLE") && failure_count <= 3, "{name}: {reply}");
-        }
-        assert!(failure_count > 0);
+    let node = start_cold_node(Fault::Latency(Duration::from_millis(10))).await;
+    let script = "local\ti=0\tfor\t_=1,100\tdo\ti=redis.call('GET','{t}'..i)end\treturn\ti";
+    let mut client = node.connect();
+    for name in ["EVAL", "EVAL_RO"] {
+        let reply = client.call(&format!("{name} {script} 1 {{t}}hot")).await;
+        assert!(reply.starts_with("-UNAVAILABLE the keys that the script"), "{name}: {reply}");
     }
+    let call = format!("EVAL_RO {script} 1 {{t}}hot");
+    client.call(&call).await;
+    assert_eq!(client.call(&call).await, "$100");
 }
 
 #[tokio::test(start_paused = true)]

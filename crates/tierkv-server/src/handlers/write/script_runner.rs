@@ -113,7 +113,7 @@ impl<'a> ScriptRunner<'a> {
             && earlier.second_run_time.get_or_insert_with(Instant::now).elapsed() > MAX_RERUN_TIME
             && run_count >= MIN_RUN_COUNT_LIMIT
         {
-            // A repeat finds the loaded keys in RAM.
+            // A repeat finds the loaded keys in a cache.
             return Err(WriteError::Read(TreeError::Unavailable(SLOW_LOADS_ERROR.into()).into()));
         }
         let choices =
