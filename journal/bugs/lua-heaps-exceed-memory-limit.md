@@ -16,6 +16,7 @@ Each thread's Lua heap and buffers were outside the memory budget.
 ## Fix
 
 Beyond its first MiB, a script reserves its heap and buffers from a total of the size of `client_buffer_limit`. One script at a time may exceed that total, so a script that runs alone is never refused. Any other gets `OOM`, which no request record keeps.
+With only that, the tester's node still reached 309 to 344 MiB, because each refused script had first rendered its list. So a read of a collection now reserves the room for its reply in steps, and starts again after each.
 
 ## Cost
 

@@ -174,6 +174,11 @@ impl Context {
     }
 
     #[inline]
+    pub fn get_buffer_length(&self, kind: BufferKind) -> usize {
+        self.buffer_lengths[kind as usize].get()
+    }
+
+    #[inline]
     pub fn charge_steps(&self, step_count: usize) {
         self.unchecked_step_count.update(|count| count.saturating_add(step_count));
         if self.unchecked_step_count.get() > MAX_UNCHECKED_STEP_COUNT {

@@ -216,3 +216,10 @@ fn outcome_shows_every_string_of_the_reply() {
         assert_eq!(get_outcome(value), Outcome::ReturnedString, "{value}");
     }
 }
+
+#[test]
+fn read_with_a_large_reply_gets_the_room_that_it_needs() {
+    let script = "for i = 1, 10 do redis.call('rpush', 'k', ('x'):rep(1e6)) end \
+        return #table.concat(redis.call('lrange', 'k', 0, -1))";
+    assert_eq!(evaluate_script(script), ":10000000");
+}

@@ -4,7 +4,7 @@ use std::ffi::c_int;
 use std::fmt::Display;
 
 use tierkv_commands::{
-    ArgumentBuffer, CommandError, Protocol, ReplyWriter, format_score, resolve_command,
+    ArgumentBuffer, CommandError, CommandKind, Protocol, ReplyWriter, format_score, resolve_command,
 };
 
 use super::set_functions;
@@ -16,6 +16,9 @@ use crate::state::{Lua, MAX_BUFFER_BYTES, Value, export_function};
 
 const COMMAND_STEP_COUNT: usize = 100;
 const ARGUMENT_STEP_COUNT: usize = 10;
+const MIN_REPLY_LIMIT_BYTES: usize = 1 << 20;
+/// The start of [`CommandError::ReplyTooLarge`].
+const LARGE_REPLY_ERROR: &[u8] = b"-ERR reply exceeds maximum allowed size";
 const NUMBERS: [(&str, u32); 10] = [
     ("LOG_DEBUG", 0),
     ("LOG_VERBOSE", 1),
@@ -119,13 +122,32 @@ fn run_command(lua: Lua<'_>) -> bool {
         return push_error(lua, "ERR Write commands are not allowed from read-only scripts.");
     }
     let reply = &mut call.buffers.reply;
-    reply.clear();
-    let mut writer = ReplyWriter::new(reply, call.protocol).with_max_reply_bytes(MAX_BUFFER_BYTES);
-    let Some(work_bytes) = call.host.run_command(command, arguments, &mut writer) else {
-        lua.context.abort_script(Abort::Host)
+    // A read starts again with more room, so that a script without memory ends before a large reply exists.
+    let mut max_bytes = match command.kind {
+        CommandKind::Read => lua
+            .context
+            .get_buffer_length(BufferKind::Reply)
+            .clamp(MIN_REPLY_LIMIT_BYTES, MAX_BUFFER_BYTES),
+        _ => MAX_BUFFER_BYTES,
     };
-    lua.context.record_buffer_length(BufferKind::Reply, reply.len());
-    lua.charge_steps(COMMAND_STEP_COUNT + (work_bytes as usize + reply.len()) / BYTES_PER_STEP);
+    loop {
+        reply.clear();
+        let mut writer = ReplyWriter::new(reply, call.protocol).with_max_reply_bytes(max_bytes);
+        let Some(work_bytes) = call.host.run_command(command, arguments, &mut writer) else {
+            lua.context.abort_script(Abort::Host)
+        };
+        if max_bytes >= MAX_BUFFER_BYTES || !reply.starts_with(LARGE_REPLY_ERROR) {
+            lua.context.record_buffer_length(BufferKind::Reply, reply.len());
+            lua.charge_steps(
+                COMMAND_STEP_COUNT + (work_bytes as usize + reply.len()) / BYTES_PER_STEP,
+            );
+            break;
+        }
+        let discarded_bytes = max_bytes;
+        max_bytes = MAX_BUFFER_BYTES.min(4 * max_bytes);
+        lua.context.record_buffer_length(BufferKind::Reply, max_bytes);
+        lua.charge_steps(discarded_bytes / BYTES_PER_STEP);
+    }
     push_reply(lua, &mut &reply[..]);
     reply[0] != b'-'
 }
