@@ -4,12 +4,14 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 import pytest
+import redis
 
 import tierkv
 from closing_proxy import ClosingProxy
 from cluster import Cluster
 from driver import start_driver
 from load import HASH_TAGS
+from redis_py_watch import run_watched_transaction
 from test_once_examples import ONCE_LIBRARIES
 from tools.launcher import HOST
 
@@ -84,3 +86,26 @@ def test_an_example_counts_once(
         assert driver.send("once", ["INCRBY", library, "5"]) == 5
         assert not proxy.has_pending_fault
         assert driver.send("command", ["GET", library]) == "5"
+
+
+@pytest.mark.parametrize("fault", ["lost_reply", "lost_request", "conflict"])
+def test_the_watch_example_debits_once(
+    cluster: Cluster, proxies: dict[int, ClosingProxy], fault: str
+) -> None:
+    proxy, key = proxies[cluster.proxy_ports[0]], f"balance:{fault}"
+    other_client = redis.Redis(HOST, cluster.proxy_ports[0])
+    other_client.set(key, 2000 if fault == "conflict" else 1000)
+
+    def create_debit(pipeline: Any) -> list[tierkv.Command]:
+        balance = int(pipeline.get(key))
+        if balance == 2000:
+            other_client.set(key, 1000)
+        return [("SET", key, balance - 100), ("STRLEN", key)]
+
+    if fault == "lost_reply":
+        proxy.drop_reply(b"EXEC", b"*")
+    elif fault == "lost_request":
+        proxy.drop_request(b"EXEC")
+    with redis.Redis(HOST, proxy.port, client_name="tierkv-watch") as client:
+        assert run_watched_transaction(client, key, create_debit) == [True, 3]
+    assert not proxy.has_pending_fault and other_client.get(key) == b"900"
