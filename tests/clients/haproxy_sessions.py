@@ -12,6 +12,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
+from typing import Any
 
 import redis
 
@@ -26,7 +27,7 @@ from balancer_host import (
 )
 from cluster import Cluster
 
-# `balance leastconn` gives each node two.
+# `balance roundrobin` gives each node two.
 CONNECTION_COUNT = 6
 RECONNECT_TIMEOUT_SECONDS = 10
 # Longer than the drop of a silent peer, and than three failed health checks.
@@ -51,6 +52,25 @@ def open_connections() -> Connections:
         return connection
 
     return {name: [connect(port) for _ in range(CONNECTION_COUNT)] for name, port in PORTS.items()}
+
+
+def list_nodes_after_imbalance(port: int) -> list[str]:
+    """Close the connections of one node, and return the nodes that the next ones reach."""
+
+    def connect() -> tuple[redis.Redis, str]:
+        client = redis.Redis(BALANCER_HOST, port)
+        info: Any = client.info("server")
+        return client, str(info["tierkv_node_id"])
+
+    clients = [connect() for _ in range(3 * CONNECTION_COUNT)]
+    for client, node_id in clients:
+        if node_id == clients[0][1]:
+            client.close()
+    time.sleep(0.5)
+    later_clients = [connect() for _ in NODE_HOSTS]
+    for client, _ in clients + later_clients:
+        client.close()
+    return sorted({node_id for _, node_id in later_clients})
 
 
 def list_outcomes(connections: Connections) -> dict[str, list[str]]:
@@ -104,6 +124,9 @@ def main() -> None:
             }
         host.apply_kernel_settings()
         with host.run_haproxy(SHIPPED_CONFIG), ThreadPoolExecutor() as executor:
+            outcomes["imbalance"] = {
+                name: list_nodes_after_imbalance(port) for name, port in PORTS.items()
+            }
             connections = open_connections()
             ReadinessHandler.status = 503
             outcomes["slow_reader"] = dict(

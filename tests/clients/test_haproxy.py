@@ -74,3 +74,9 @@ def test_busy_connection_of_a_silent_node_is_closed(
     outcomes: Outcomes, port_name: str, situation: str
 ) -> None:
     assert outcomes[situation][port_name] == ["answered", "closed"]
+
+
+def test_new_connections_reach_several_nodes_although_one_has_none(
+    outcomes: Outcomes, port_name: str
+) -> None:
+    assert len(outcomes["imbalance"][port_name]) > 1
