@@ -1,9 +1,9 @@
 # A contended backlog is very slow, and its writes to deleted keys can fail
 
 - ID: 0.3/serving-check-1, 0.3/serving-check-2, 0.3/serving-check-3
-- State: open; a cost of the fix of [the abandoned backlog](abandoned-backlog.md)
+- State: fixed; it was a cost of the first fix of [the abandoned backlog](abandoned-backlog.md)
 - Found by: an independent model tester
-- Test: expected to fail: `known_bug_backlog_beside_deletes_of_its_keys_gets_no_error` and `known_bug_backlog_beside_overwrites_keeps_half_of_its_rate` in `crates/tierkv-server/tests/server/abandoned_backlogs.rs`
+- Test: `one_hold_releases_all_overtaken_writes_of_a_backfill` and `contended_backlog_is_slowed_and_not_failed` in `crates/tierkv-server/tests/server/abandoned_backlogs.rs`
 
 ## Symptom
 
@@ -16,4 +16,16 @@ Each conflict costs a hold of 250 ms, which covers only the conflicts before its
 
 ## Fix
 
-At first such a write failed the rest of its stream, about 200,000 of the 400,000. Now only that write fails. Running it instead would let an abandoned stream restore the key behind haproxy.
+A held write no longer blocks the other slots: a contended connection sends all commands through its forwarding pipeline, with twice the usual window. One hold then releases thousands of writes, and needs only 512 KiB of new input, so the buffer does not grow.
+An evicted write is no conflict if its slot has had no later write, so a reserved slot always passes its next check. The direct port needs no read.
+
+These failed on real processes:
+
+- Forwarding only the overtaken writes. Each waited for the reply to an earlier write of its slot, which waited behind another held write, so 31 keys ran at about 300 writes a second.
+- Reading into all free space of a buffer that doubles. It took the client buffers within seconds.
+- Examining all waiting commands at each poll. With 57,000 of them, one check took 6 s.
+
+## Cost
+
+With a test build on four busy cores, an endless stream ran at about 200,000 writes a second alone, and at 40,000 to 85,000 beside 300 deletes of its keys a second. Beside 20 overwrites a second of its 31 keys, it ran at 25,000 to 70,000 behind haproxy.
+A reservation can last 1 s instead of 500 ms. A backlog that is [too slow for its holds](slow-contended-backlog-exhausts-buffers.md) still gets errors.

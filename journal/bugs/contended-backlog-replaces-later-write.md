@@ -1,9 +1,9 @@
 # Behind a proxy, an abandoned backlog that has been contended replaces later writes
 
 - ID: 0.3/serving-check-5
-- State: open
+- State: fixed
 - Found by: an independent model tester, who checked the fix of [the abandoned backlog](abandoned-backlog.md)
-- Test: expected to fail: `known_bug_contended_backlog_behind_a_proxy_replaces_no_later_write` in `crates/tierkv-server/tests/server/abandoned_backlogs.rs`
+- Test: `contended_backlog_behind_the_balancer_replaces_no_later_write` in `crates/tierkv-server/tests/server/abandoned_backlogs.rs`
 
 ## Symptom
 
@@ -15,5 +15,8 @@ Each hold reads 4 MiB so that the proxy can pass on a reset (A9). Once 32 MiB ar
 
 ## Fix
 
-None yet. Refusing the write, as behind a delete, would fail every long backfill that shares a key with another writer, also on direct connections. That was argued, not built.
-Small socket buffers in the proxy and the node would let a much smaller read suffice, and were not tried.
+No hold skips its read. The shipped haproxy has small socket buffers, so that 512 KiB suffice, and [one hold covers many writes](contended-backlog-is-slow-or-refused.md). A write whose hold has no memory is refused.
+
+## Cost
+
+The balancer needs the new `haproxy.cfg`. See also [the remaining refusals](slow-contended-backlog-exhausts-buffers.md).

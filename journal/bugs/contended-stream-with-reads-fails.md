@@ -1,9 +1,9 @@
 # A contended stream that mixes reads and writes fails entirely
 
 - ID: 0.3/final-check-4
-- State: open; a side effect of the fix of [the abandoned backlog](abandoned-backlog.md)
+- State: fixed; it was a side effect of the fix of [the abandoned backlog](abandoned-backlog.md)
 - Found by: an independent model tester of the fixes
-- Test: none that is dependable yet
+- Test: `one_hold_releases_all_overtaken_writes_of_a_backfill` in `crates/tierkv-server/tests/server/abandoned_backlogs.rs`
 
 ## Symptom
 
@@ -16,4 +16,8 @@ From the code: `count_delayable_replies` is 0 behind a read, so the connection k
 
 ## Fix
 
-Not tried. Limit the number of unanswered commands.
+The end of a successful read's reply can be kept back too. The bytes stay while a check runs, and while the socket is empty for a moment.
+
+## Cost
+
+In a backlog with unanswered writes, the last read of a group of replies can be 500 ms late, and later during a check.

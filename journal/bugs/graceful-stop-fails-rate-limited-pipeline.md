@@ -1,9 +1,9 @@
 # The graceful stop of another node fails a rate-limited pipeline
 
 - ID: 0.3/final-check-5
-- State: open; a side effect of the fix of [the rate limit's delays](rate-limit-delays-replies.md)
+- State: fixed; it was a side effect of the first fix of [the rate limit's delays](rate-limit-delays-replies.md)
 - Found by: an independent model tester of the fixes
-- Test: the expected failure `test_known_bug_limited_pipeline_succeeds_while_another_node_stops` in `tests/known_bugs/test_rate_limits.py`
+- Test: `test_limited_pipeline_succeeds_while_another_node_stops` in `tests/known_bugs/test_rate_limits.py`
 
 ## Symptom
 
@@ -15,4 +15,8 @@ A write that has waited 2 s counts as one of a closed connection, and the activa
 
 ## Fix
 
-Not tried. Keep a limited user's pipelines shorter than 2 s of its rate.
+A waiting write no longer counts as closed. It [starts after 1 s, and its reply waits](rate-limit-delays-replies.md).
+
+## Cost
+
+See that fix.

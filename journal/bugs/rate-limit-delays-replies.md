@@ -17,17 +17,18 @@ Each waiting connection reserved 10 ms of tokens, even for one command.
 
 ## Fix
 
-The limit delays starts, and no reply. The wait renews the deadline of rule A3 while the connection is open, but not the time from which other writes count as overtaking.
-The node reads up to 32 MiB ahead meanwhile, so that a client does not time out in sending. Up to three consecutive expiry commands still borrow.
+Replies leave one token at a time, instead of after the whole debt, and a command first waits for its token. The wait renews the deadline of rule A3 while the connection is open, but not the time from which other writes count as overtaking.
+The node reads up to 32 MiB ahead meanwhile, so that a client does not time out in sending. Up to three consecutive expiry commands never wait.
 
 A waiting connection reserves one token, and twice as many each time that it uses them all. Behind a queue of over 500 ms it reserves one.
 
 With only that, the sink still replayed for ever, because one `socket_timeout` covered a batch of 4,096 writes. The asynchronous client now gives it to each 256 replies.
 
-A second tester broke the first version twice. GLIDE does not close after a timeout, so writes that had waited over 5 s restored 345 of 950 deleted keys. A write that has waited 2 s is now refused behind any later write to its key.
+A second tester broke the first version twice. GLIDE does not close after a timeout, so writes that had waited over 5 s restored 345 of 950 deleted keys. Refusing such a write behind a conflict [missed evicted ones](rate-limited-write-replaces-later-write.md) and [failed healthy pipelines](unrelated-deletes-fail-rate-limited-pipeline.md).
+So a command that has waited 1 s starts as a debt, and its reply waits. A command whose token is over 4.5 s away is refused, because its client would time out and resend it.
 And a slowed pipeline outlasted a graceful stop, so redis-py applied half of it twice. The limit no longer applies on a draining node.
 
 ## Cost
 
-A limited pipeline gets `UNAVAILABLE` for keys that others write while it waits, and for its waiting writes to a namespace that moves.
-A limited pipeline occupies the client buffers while it waits. A command waits for one token of each other waiting connection, so more connections than five times the rate still exceed a timeout of 5 s.
+A user's commands can run ahead of its rate by 32,768, or by 10 s of it. The debt of closed connections expires at that rate, so a client that reads no replies can reach twice the rate.
+A limited pipeline occupies the client buffers while it waits. With more waiting connections than 4.5 times the rate, commands get `UNAVAILABLE`.

@@ -1,9 +1,9 @@
 # On a busy node, a write that waited for the rate limit replaces a later write
 
 - ID: 0.3/final-check-1
-- State: open; a side effect of the fix of [the rate limit's delays](rate-limit-delays-replies.md)
+- State: fixed; it was a side effect of the first fix of [the rate limit's delays](rate-limit-delays-replies.md)
 - Found by: an independent model tester of the fixes
-- Test: the expected failure `test_known_bug_delayed_write_does_not_replace_a_later_write_on_a_busy_node` in `tests/known_bugs/test_rate_limits.py`
+- Test: `test_delayed_write_does_not_replace_a_later_write_on_a_busy_node` in `tests/known_bugs/test_rate_limits.py`
 
 ## Symptom
 
@@ -15,4 +15,9 @@ A pipeline of 1,100 `SET`s waited for a limit of 100 commands a second. After 5 
 
 ## Fix
 
-Not tried. Keep a limited user's pipelines shorter than 2 s of its rate.
+A command that has waited 1 s [starts, and its reply waits](rate-limit-delays-replies.md). The later write then follows it, whatever the table has evicted.
+Counting evicted writes as conflicts would fail limited backfills on busy nodes, and an exact table has no bounded size. Both were argued, not built.
+
+## Cost
+
+Beyond the user's debt limit of at least 32,768 commands, a write still waits. As in any slow pipeline, it is then stopped only if its client closes the connection.

@@ -7,8 +7,6 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from threading import Event
 
-import pytest
-
 from connection import Command, Connection, list_errors
 from deployment import Deployment, check_promise
 
@@ -33,8 +31,7 @@ def write_unrelated_keys(connection: Connection, delete_count: int) -> Iterator[
         future.result()
 
 
-@pytest.mark.known_bug("0.3/final-check-1")
-def test_known_bug_delayed_write_does_not_replace_a_later_write_on_a_busy_node(
+def test_delayed_write_does_not_replace_a_later_write_on_a_busy_node(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     deployment.write_users("max_commands_per_second = 100" if has_trigger else "")
@@ -51,8 +48,7 @@ def test_known_bug_delayed_write_does_not_replace_a_later_write_on_a_busy_node(
     check_promise(stale_count == 0, f"{stale_count} keys have the earlier value")
 
 
-@pytest.mark.known_bug("0.3/final-check-2")
-def test_known_bug_limited_pipeline_succeeds_beside_deletes_of_other_keys(
+def test_limited_pipeline_succeeds_beside_deletes_of_other_keys(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     deployment.write_users("max_commands_per_second = 500")
@@ -64,8 +60,7 @@ def test_known_bug_limited_pipeline_succeeds_beside_deletes_of_other_keys(
     check_promise(not errors, f"{len(errors)} writes got: {set(errors)}")
 
 
-@pytest.mark.known_bug("0.3/final-check-5")
-def test_known_bug_limited_pipeline_succeeds_while_another_node_stops(
+def test_limited_pipeline_succeeds_while_another_node_stops(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     deployment.write_users("max_commands_per_second = 500")

@@ -15,6 +15,7 @@ pub enum Defect {
     NoRead,
     NoProxyDelay,
     EvidenceCoversLaterWrites,
+    MissingMemorySkipsRead,
 }
 
 #[derive(Clone, Copy)]
@@ -49,6 +50,7 @@ enum Reset {
 pub struct State {
     stage: Stage,
     is_closed: bool,
+    lacks_memory: bool,
     reset: Reset,
     /// A delete has arrived since the start of the latest check.
     is_overtaken: bool,
@@ -76,6 +78,12 @@ impl BacklogChecks {
             }
             Stage::ClientDelay if self.has_defect(Defect::NoRead) => Stage::ProxyDelay,
             Stage::ClientDelay => Stage::Read,
+            Stage::Read
+                if state.lacks_memory && self.has_defect(Defect::MissingMemorySkipsRead) =>
+            {
+                Stage::ProxyDelay
+            }
+            Stage::Read if state.lacks_memory => Stage::Refused,
             Stage::Read => {
                 if state.reset == Reset::Blocked {
                     state.reset = Reset::ToNode;
@@ -106,6 +114,7 @@ impl Protocol for BacklogChecks {
             return;
         }
         steps.add(ENVIRONMENT, "the client closes", |state| state.is_closed = true);
+        steps.add(ENVIRONMENT, "the client buffers fill", |state| state.lacks_memory = true);
         steps.add(NODE, "acknowledges DEL", |state| {
             (state.is_overtaken, state.is_deleted_after_close) = (true, state.is_closed);
         });

@@ -52,6 +52,16 @@ pub fn list_cases() -> Vec<Case> {
             NoRead,
             NoProxyDelay,
             EvidenceCoversLaterWrites,
+            MissingMemorySkipsRead,
+        ]
+    }));
+    cases.extend(list_small_cases("script conflicts", crate::script_conflicts::ScriptConflicts, {
+        use crate::script_conflicts::Defect::*;
+        &[
+            ScriptChecksOnlyDeclaredKeys,
+            ScriptRecordsOnlyDeclaredKeys,
+            RecordAtEvaluation,
+            NoSlotLock,
         ]
     }));
     cases.extend(list_small_cases("delete holds", crate::delete_holds::DeleteHolds, {

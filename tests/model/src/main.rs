@@ -37,6 +37,7 @@ mod replica_reads;
 mod requests;
 mod rollbacks;
 mod runs;
+mod script_conflicts;
 mod snapshots;
 mod streams;
 mod tracked_imports;

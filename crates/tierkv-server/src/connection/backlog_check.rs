@@ -1,44 +1,46 @@
-//! Checks for a close that unread input may hide (A9). The volume of that input proves nothing.
+//! Checks for a close that unread input may hide (A9). Input that has already arrived proves nothing.
 //!
-//! A closed socket answers output with a reset. A proxy passes that reset on only once its own send
-//! buffer has room, so a hold reads between two probes. See `journal/bugs/abandoned-backlog.md`.
+//! A closed socket answers output with a reset. A proxy passes that reset on only once it has delivered
+//! its buffered input, so a hold reads between two probes. See `journal/bugs/abandoned-backlog.md`.
 
 use std::time::Duration;
 
 use tierkv_runtime::instrument::is_bug_planted;
 use tokio::time::Instant;
 
-use super::delete_hold::HoldCause;
-
-/// The largest default send buffer of Linux. Reading this much lets a blocked proxy write again.
-pub(super) const SEND_BUFFER_BYTES: usize = 4 << 20;
-/// Without output, a check reads this much after its hold: the largest default buffers of two sockets. For a
-/// write that is held, it reads twice as much, which covers one proxy.
-const DRAIN_BYTES: u64 = 10 << 20;
+/// The largest default send buffer of Linux.
+pub(super) const SEND_BUFFER_BYTES: u64 = 4 << 20;
+/// It exceeds the input that `deploy/haproxy/haproxy.cfg` buffers for one connection.
+const BALANCER_BYTES: u64 = 512 << 10;
+/// The largest default buffers of two sockets.
+const SOCKET_PAIR_BYTES: u64 = 10 << 20;
+/// The kernel opens its window only in large steps. So this much more is read after each interval without input.
+const READ_STEP_BYTES: u64 = 128 << 10;
+const READ_STEP_INTERVAL: Duration = Duration::from_millis(8);
+/// A hold starts once no further write has requested it for this long.
+const REQUEST_GAP: Duration = Duration::from_millis(30);
 
 /// What the connection knows at one poll.
 #[derive(Clone, Copy)]
 pub(super) struct BacklogState {
     pub read_offset: u64,
-    pub is_socket_empty: bool,
-    /// Further input fits without making the client buffers scarce.
+    /// The size of all input that has reached the socket, read or not.
+    pub received_bytes: u64,
+    /// Further input fits without reducing the limits of other connections.
     pub has_spare_memory: bool,
+    /// The socket has input, and the connection has no memory for it.
+    pub is_input_blocked: bool,
     /// The send time of the latest output that the peer has acknowledged.
     pub proven_open_time: Instant,
     pub has_unacknowledged_output: bool,
     /// The peer has unread output, so its close would be a reset, and the path has shown no loss.
     pub is_close_immediate: bool,
-    /// The previous check ended with [`Evidence::Missing`], and the write is still overtaken.
-    pub is_repeated: bool,
 }
 
 /// What a finished check has shown for its start time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Evidence {
-    /// There was neither output nor memory. Stores that the owner has evicted stop counting, and the
-    /// second time all stores do.
-    Missing,
-    /// There was no memory for the hold behind a removal, so such writes are refused for a while.
+    /// The connection had no memory for the input that the check needed.
     Unobtainable,
     /// The peer of the socket was connected. It may be a proxy.
     Peer,
@@ -48,6 +50,8 @@ pub(super) enum Evidence {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
+    /// Further writes join the hold, which covers only the conflicts before its start.
+    Collection,
     FirstProbe,
     /// The probe crosses the proxy, and the client's reset returns to it.
     ClientDelay,
@@ -57,42 +61,41 @@ enum Stage {
     LastProbe,
 }
 
+/// The input that a stage waits for.
+#[derive(Clone, Copy)]
+struct ReadTarget {
+    /// The `received_bytes` at the start of the read.
+    start_bytes: u64,
+    /// The connection reads until this offset, which frees that much of the TCP window.
+    end_offset: u64,
+    /// When input last arrived, or `end_offset` last advanced.
+    step_time: Instant,
+    received_bytes: u64,
+}
+
 pub(super) struct BacklogCheck {
     pub start_time: Instant,
     hold_duration: Duration,
     stage: Stage,
     stage_time: Instant,
-    /// The connection reads until this offset.
-    end_offset: Option<u64>,
-    /// It does so even without spare memory.
-    needs_input: bool,
-    has_skipped_read: bool,
-    /// Where this stage began to read for lack of output.
-    drain_offset: Option<u64>,
+    read_target: Option<ReadTarget>,
 }
 
 impl BacklogCheck {
     pub fn new(start_time: Instant, hold_duration: Duration) -> Self {
-        Self {
-            start_time,
-            hold_duration,
-            stage: Stage::FirstProbe,
-            stage_time: start_time,
-            end_offset: None,
-            needs_input: false,
-            has_skipped_read: false,
-            drain_offset: None,
-        }
+        let (stage, stage_time) = (Stage::Collection, start_time);
+        Self { start_time, hold_duration, stage, stage_time, read_target: None }
     }
 
-    pub fn is_reading(&self, read_offset: u64, has_spare_memory: bool) -> bool {
-        self.end_offset > Some(read_offset) && (has_spare_memory || self.needs_input)
+    pub fn is_reading(&self, read_offset: u64) -> bool {
+        self.read_target.is_some_and(|target| read_offset < target.end_offset)
     }
 
-    /// Returns `None` until the check has ended. `send_probe` sends a byte, if there is one.
+    /// Returns `None` until the check has ended. `send_probe` sends a byte, if there is one. A hold has the
+    /// time of its latest request.
     pub fn advance_stages(
         &mut self,
-        hold_cause: Option<HoldCause>,
+        hold_request_time: Option<Instant>,
         state: BacklogState,
         now: Instant,
         mut send_probe: impl FnMut(),
@@ -100,50 +103,87 @@ impl BacklogCheck {
         if is_bug_planted("input_volume_proves_client") {
             return Some(Evidence::Client);
         }
-        let is_removal = hold_cause == Some(HoldCause::Removal);
+        let is_hold = hold_request_time.is_some();
         loop {
             let is_delay_over = now >= self.stage_time + self.hold_duration / 2;
             self.stage = match self.stage {
+                Stage::Collection
+                    if !is_delay_over
+                        && hold_request_time.is_some_and(|time| now < time + REQUEST_GAP) =>
+                {
+                    return None;
+                }
+                Stage::Collection => {
+                    self.start_time = now;
+                    Stage::FirstProbe
+                }
                 Stage::FirstProbe | Stage::LastProbe
                     if state.proven_open_time < self.stage_time && !state.is_close_immediate =>
                 {
                     if !state.has_unacknowledged_output {
                         send_probe();
                     }
-                    self.needs_input = (is_removal || state.is_repeated)
-                        && now < self.stage_time + 2 * self.hold_duration;
-                    return match self.drain_input(hold_cause.is_some(), state, now) {
-                        Some(Evidence::Missing) if is_removal => Some(Evidence::Unobtainable),
-                        evidence => evidence,
-                    };
+                    return self.drain_input(is_hold, state, now);
                 }
-                Stage::FirstProbe if hold_cause.is_none() => return Some(Evidence::Peer),
+                Stage::FirstProbe if !is_hold => return Some(Evidence::Peer),
                 Stage::FirstProbe => Stage::ClientDelay,
                 Stage::ClientDelay | Stage::ProxyDelay if !is_delay_over => return None,
                 Stage::ClientDelay if is_bug_planted("hold_reads_no_input") => Stage::ProxyDelay,
                 Stage::ClientDelay => Stage::Read,
-                Stage::Read => {
-                    self.needs_input = is_removal;
-                    self.end_offset.get_or_insert(state.read_offset + SEND_BUFFER_BYTES as u64);
-                    if !state.is_socket_empty && self.end_offset > Some(state.read_offset) {
-                        if self.is_reading(state.read_offset, state.has_spare_memory) {
-                            return (is_removal && is_delay_over).then_some(Evidence::Unobtainable);
-                        }
-                        self.has_skipped_read = true;
-                    }
-                    Stage::ProxyDelay
-                }
+                Stage::Read => match self.try_read(BALANCER_BYTES, SEND_BUFFER_BYTES, state, now) {
+                    true => Stage::ProxyDelay,
+                    false => return self.find_memory_timeout(state, now),
+                },
                 Stage::ProxyDelay => Stage::LastProbe,
-                Stage::LastProbe if self.has_skipped_read => return Some(Evidence::Peer),
                 Stage::LastProbe => return Some(Evidence::Client),
             };
-            // A proxy that is still sending needs the room for the rest of its input.
-            self.end_offset.take_if(|_| self.stage != Stage::ProxyDelay);
-            (self.stage_time, self.drain_offset) = (now, None);
+            (self.stage_time, self.read_target) = (now, None);
         }
     }
 
-    /// Makes room for the close, once a whole hold has passed without an acknowledgement.
+    /// Returns whether enough input has arrived since the first call in this stage. `required_bytes` cover
+    /// the shipped load balancer. `preferred_bytes` cover other proxies, and apply only with spare memory.
+    fn try_read(
+        &mut self,
+        required_bytes: u64,
+        preferred_bytes: u64,
+        state: BacklogState,
+        now: Instant,
+    ) -> bool {
+        let is_preferred = state.has_spare_memory && !state.is_input_blocked;
+        let target = self.read_target.get_or_insert(ReadTarget {
+            start_bytes: state.received_bytes,
+            end_offset: state.read_offset + required_bytes,
+            step_time: now,
+            received_bytes: state.received_bytes,
+        });
+        if std::mem::replace(&mut target.received_bytes, state.received_bytes)
+            < state.received_bytes
+        {
+            target.step_time = now;
+        }
+        let end_bytes =
+            target.start_bytes + if is_preferred { preferred_bytes } else { required_bytes };
+        if state.read_offset >= target.end_offset
+            && (is_preferred || now >= target.step_time + READ_STEP_INTERVAL)
+        {
+            (target.end_offset, target.step_time) = (state.read_offset + READ_STEP_BYTES, now);
+        }
+        state.received_bytes >= end_bytes
+    }
+
+    /// Ends the check if finished commands have not freed the memory for its read in time.
+    fn find_memory_timeout(&self, state: BacklogState, now: Instant) -> Option<Evidence> {
+        let evidence = match is_bug_planted("missing_memory_proves_client") {
+            true => Evidence::Client,
+            false => Evidence::Unobtainable,
+        };
+        (state.is_input_blocked && now >= self.stage_time + 2 * self.hold_duration)
+            .then_some(evidence)
+    }
+
+    /// Makes room for the close, once a whole hold has passed without an acknowledgement. A client
+    /// that had closed by then cannot deliver more than its send buffer and the proxy hold.
     fn drain_input(
         &mut self,
         is_hold: bool,
@@ -153,13 +193,10 @@ impl BacklogCheck {
         if now < self.stage_time + self.hold_duration {
             return None;
         }
-        let start_offset = *self.drain_offset.get_or_insert(state.read_offset);
-        self.end_offset = Some(start_offset + DRAIN_BYTES * if is_hold { 2 } else { 1 });
-        if Some(state.read_offset) >= self.end_offset {
+        let preferred_bytes = SOCKET_PAIR_BYTES * if is_hold { 2 } else { 1 };
+        if self.try_read(SEND_BUFFER_BYTES + 2 * BALANCER_BYTES, preferred_bytes, state, now) {
             return Some(Evidence::Client);
         }
-        let may_get_evidence = state.has_unacknowledged_output
-            || self.is_reading(state.read_offset, state.has_spare_memory);
-        (!may_get_evidence).then_some(Evidence::Missing)
+        self.find_memory_timeout(state, now).filter(|_| !state.has_unacknowledged_output)
     }
 }

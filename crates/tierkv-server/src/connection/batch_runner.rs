@@ -118,10 +118,12 @@ impl BatchRunner {
     }
 
     /// Returns how many of the latest released replies can be delayed without missing a deadline (A9).
+    /// A read has one only for its failure.
     pub fn count_delayable_replies(&self, replies: &ReplyQueue) -> u64 {
-        let indeterminate_end =
-            replies.get_last_indeterminate_sequence().map_or(0, |last| last + 1);
-        replies.get_first_sequence().saturating_sub(self.read_end_sequence.max(indeterminate_end))
+        let get_end = |last_sequence: Option<u64>| last_sequence.map_or(0, |last| last + 1);
+        let failed_read_end = self.read_end_sequence.min(get_end(replies.last_failure_sequence));
+        let indeterminate_end = get_end(replies.get_last_indeterminate_sequence());
+        replies.get_first_sequence().saturating_sub(failed_read_end.max(indeterminate_end))
     }
 
     /// Returns when flow control stops delaying the next write, if no other event ends its wait.
@@ -251,6 +253,7 @@ impl BatchRunner {
     ) -> Stall {
         let ((input, arrivals), start_time) = (reader.get_requests(), self.batch_start_time);
         input.restart_prefetch();
+        arrivals.may_half_close = session.may_half_close();
         let server = &self.worker.server;
         let cache_guard = server.engine.get_row_cache().pin();
         let routes = self.worker.routes.get_route_snapshot();

@@ -4,6 +4,8 @@ use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
+use bytes::BufMut;
+use bytes::buf::Limit;
 use smallvec::SmallVec;
 use tierkv_commands::{
     Arguments, Command, CommandError, CommandId, CommandKind, Frame, ProtocolError, RequestLimits,
@@ -22,6 +24,7 @@ const INITIAL_CAPACITY: usize = 4 * 1024;
 pub(super) const STREAMING_CAPACITY: usize = 64 * 1024;
 /// A larger buffer is freed once its input is consumed, even if the connection never becomes idle.
 const MAX_RETAINED_CAPACITY: usize = 4 << 20;
+const SLOW_GROWTH_BYTES: usize = 1 << 20;
 /// The number of requests whose rows are prefetched before the first of them runs.
 const PREFETCH_WINDOW: usize = 64;
 /// A write needs more cache lines, and its time slice may end before it runs.
@@ -159,9 +162,13 @@ impl Input {
     }
 
     /// Makes space for a read. Returns false if that needs a growth that `may_grow` refuses; it
-    /// gets the old and the new capacity.
+    /// gets the old and the new capacity. A large buffer doubles unless `is_growth_slow`.
     #[inline]
-    pub fn make_space(&mut self, may_grow: impl FnOnce(usize, usize) -> bool) -> bool {
+    pub fn make_space(
+        &mut self,
+        is_growth_slow: bool,
+        may_grow: impl FnOnce(usize, usize) -> bool,
+    ) -> bool {
         if self.start == self.buffer.len() {
             self.start = 0;
             self.buffer.clear();
@@ -175,15 +182,17 @@ impl Input {
         if !is_small && self.has_space() {
             return true;
         }
-        // Moving at most as many bytes as it frees keeps the total cost linear.
-        let is_compactable = self.start >= self.get_length();
-        let is_growing = (is_small || !is_compactable) && may_grow(capacity, 2 * capacity);
+        // Moving a bounded multiple of the bytes that it frees keeps the total cost linear.
+        let is_compactable = 3 * self.start >= self.get_length();
+        let new_capacity =
+            capacity + if is_growth_slow { capacity.min(SLOW_GROWTH_BYTES) } else { capacity };
+        let is_growing = (is_small || !is_compactable) && may_grow(capacity, new_capacity);
         if is_compactable || (!is_growing && self.start >= capacity / 8) {
             self.buffer.drain(..self.start);
             self.start = 0;
         }
         if is_growing {
-            self.buffer.reserve_exact(2 * capacity - self.buffer.len());
+            self.buffer.reserve_exact(new_capacity - self.buffer.len());
         }
         self.buffer.len() < self.buffer.capacity()
     }
@@ -232,9 +241,12 @@ impl Input {
         &mut self,
         stream: &mut (impl AsyncRead + Unpin),
         context: &mut Context<'_>,
+        max_bytes: usize,
     ) -> Poll<io::Result<usize>> {
-        let result = tokio_util::io::poll_read_buf(Pin::new(stream), context, &mut self.buffer);
-        self.is_streaming = self.buffer.len() == self.buffer.capacity();
+        let space_bytes = max_bytes.min(self.buffer.capacity() - self.buffer.len());
+        let space = &mut (&mut self.buffer).limit(space_bytes);
+        let result = tokio_util::io::poll_read_buf(Pin::new(stream), context, space);
+        self.is_streaming = Limit::limit(space) == 0;
         if let Poll::Ready(Ok(byte_count)) = result {
             self.unscanned_bytes += byte_count;
         }

@@ -14,6 +14,7 @@ use crate::server::Server;
 
 pub(super) const REPLY_BYTES_PER_STEP: usize = 128 * 1024;
 const MAX_STEP_DURATION: Duration = Duration::from_millis(2);
+pub(super) const ACCEPTANCE_WINDOW_BYTES: usize = 256 * 1024;
 
 #[derive(Clone, Copy)]
 pub(super) struct Limits {
@@ -30,7 +31,35 @@ pub(super) struct Limits {
     pub input_bytes: usize,
     /// The commands that a forwarding port keeps until their replies.
     pub retained_bytes: usize,
+    /// The forwarded requests that have not started on their owners. So an owner slows a connection as
+    /// TCP slows a client of the direct port.
+    pub unaccepted_bytes: usize,
     pub allows_extra_credit: bool,
+}
+
+impl Limits {
+    /// Returns the limits of a backlog whose writes wait for holds. Each hold must release more input than
+    /// it reads (A9), but must leave the client buffers room for that read.
+    #[cold]
+    pub fn widen_for_holds(self, server: &Server, reserved_bytes: usize) -> Self {
+        let memory = &server.client_memory;
+        if server.is_client_memory_exhausted() {
+            return self;
+        }
+        let other_bytes = memory.get_used_bytes().saturating_sub(reserved_bytes);
+        // Its queues allocate up to twice their size.
+        let spare_bytes = (memory.get_limit_bytes() / 2).saturating_sub(other_bytes) / 2;
+        let max_bytes = DEFAULT_LIMITS.retained_bytes.min(memory.get_limit_bytes() / 8);
+        let retained_bytes = spare_bytes.clamp(max_bytes / 2, max_bytes);
+        Self {
+            unanswered_command_count: 2 * DEFAULT_LIMITS.unanswered_command_count,
+            request_bytes: DEFAULT_LIMITS.request_bytes,
+            reply_bytes: self.reply_bytes.max(DEFAULT_LIMITS.reply_bytes.min(retained_bytes / 4)),
+            unaccepted_bytes: 16 * ACCEPTANCE_WINDOW_BYTES,
+            retained_bytes,
+            ..self
+        }
+    }
 }
 
 pub(super) const DEFAULT_LIMITS: Limits = Limits {
@@ -41,6 +70,7 @@ pub(super) const DEFAULT_LIMITS: Limits = Limits {
     unsent_bytes: 8 << 20,
     input_bytes: 256 << 20,
     retained_bytes: 64 << 20,
+    unaccepted_bytes: ACCEPTANCE_WINDOW_BYTES,
     allows_extra_credit: true,
 };
 
@@ -61,6 +91,7 @@ pub(super) const RESTRICTED_LIMITS: Limits = Limits {
     unsent_bytes: 16 << 10,
     input_bytes: 32 << 10,
     retained_bytes: 64 << 10,
+    unaccepted_bytes: ACCEPTANCE_WINDOW_BYTES,
     allows_extra_credit: false,
 };
 

@@ -155,6 +155,10 @@ impl NetworkDelay {
         self.gap.filter(|gap| gap.end_time > self.open_time)
     }
 
+    pub fn get_received_bytes(&self) -> u64 {
+        self.path.received_bytes
+    }
+
     pub fn has_unacknowledged_output(&self) -> bool {
         self.path.has_unacknowledged_output
     }

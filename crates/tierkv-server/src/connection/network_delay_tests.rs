@@ -10,6 +10,7 @@ const HEALTHY_PATH: PathState = PathState {
     has_missing_segment: false,
     sent_bytes: 0,
     acknowledged_bytes: 0,
+    received_bytes: 0,
     has_unacknowledged_output: false,
     is_window_closed: false,
 };
@@ -196,12 +197,12 @@ fn unread_input_passes_no_check_on_a_lossy_path() {
             fixture.record_probe(path, 7000 + elapsed_ms);
             let state = BacklogState {
                 read_offset: 0,
-                is_socket_empty: false,
+                received_bytes: 0,
+                is_input_blocked: true,
                 has_spare_memory: false,
                 proven_open_time: fixture.delay.get_proven_open_time(),
                 has_unacknowledged_output: fixture.delay.has_unacknowledged_output(),
                 is_close_immediate: fixture.delay.is_close_immediate(),
-                is_repeated: false,
             };
             check.advance_stages(None, state, fixture.get_time(7000 + elapsed_ms), || {}).is_some()
         });

@@ -25,6 +25,8 @@ pub(super) struct Output {
     needs_flush: bool,
     /// The number of bytes at the end of `queue` that are kept back, and until when.
     probe_bytes: Option<(usize, Instant)>,
+    /// The number of replies at the end of `queue` that wait for the rate limit, and their estimated size.
+    unpaid_replies: (u64, usize),
 }
 
 impl Output {
@@ -41,7 +43,37 @@ impl Output {
     /// Returns the number of bytes that wait for the client to read.
     #[inline]
     pub fn get_unsent_bytes(&self) -> usize {
-        self.queue.get_length().saturating_sub(self.get_probe_bytes())
+        self.queue.get_length().saturating_sub(self.get_delayed_bytes())
+    }
+
+    /// Returns whether any output waits for the client, and not for the node.
+    #[inline]
+    pub fn is_blocked(&self) -> bool {
+        self.queue.get_length() > self.get_unpaid_bytes() || self.needs_flush
+    }
+
+    #[inline]
+    fn get_delayed_bytes(&self) -> usize {
+        self.get_probe_bytes().max(self.get_unpaid_bytes())
+    }
+
+    #[inline]
+    pub fn get_unpaid_bytes(&self) -> usize {
+        self.unpaid_replies.1
+    }
+
+    /// Keeps back the last `unpaid_count` replies, after `added_count` of `added_bytes` have been released.
+    #[inline]
+    pub fn retain_unpaid_replies(
+        &mut self,
+        unpaid_count: u64,
+        added_count: u64,
+        added_bytes: usize,
+    ) {
+        let (count, byte_count) = self.unpaid_replies;
+        let (count, byte_count) = (count + added_count, (byte_count + added_bytes) as u64);
+        let unpaid_count = unpaid_count.min(count);
+        self.unpaid_replies = (unpaid_count, (byte_count * unpaid_count / count.max(1)) as usize);
     }
 
     #[inline]
@@ -68,6 +100,12 @@ impl Output {
     /// Lets the next [`Self::send_bytes`] send one of the bytes that are kept back, if there is one.
     pub fn release_probe_byte(&mut self) {
         self.set_probe_bytes(self.get_probe_bytes().saturating_sub(1));
+        self.unpaid_replies.1 = self.unpaid_replies.1.saturating_sub(1);
+    }
+
+    /// Keeps the bytes back for a further [`PROBE_RETENTION`].
+    pub fn renew_probe_bytes(&mut self) {
+        self.set_probe_bytes(self.get_probe_bytes());
     }
 
     fn set_probe_bytes(&mut self, byte_count: usize) {
@@ -86,7 +124,7 @@ impl Output {
         context: &mut Context<'_>,
         transport: &mut impl Transport,
     ) -> io::Result<bool> {
-        let delayed_bytes = self.get_probe_bytes();
+        let delayed_bytes = self.get_delayed_bytes();
         let has_progress = self.queue.get_length() > delayed_bytes
             && self.poll_write(context, transport, delayed_bytes)?.is_ready();
         self.needs_flush |= has_progress;

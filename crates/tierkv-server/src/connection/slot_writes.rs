@@ -60,6 +60,12 @@ impl SlotEntry {
         }
     }
 
+    /// Returns the arrival of the latest write of another client to any key of the slot.
+    #[inline]
+    pub fn get_write_time(&self, client_id: u64) -> Timestamp {
+        self.write.get_other_time(client_id)
+    }
+
     #[inline]
     pub fn record_write(&mut self, client_id: u64, may_remove: bool, time: Timestamp) {
         self.write.record_event(client_id, time);

@@ -42,6 +42,8 @@ pub(crate) struct PathState {
     /// An upper bound on the output that has been transmitted at least once.
     pub sent_bytes: u64,
     pub acknowledged_bytes: u64,
+    /// The input that has arrived in order, read or not.
+    pub received_bytes: u64,
     /// It includes output that the stream has taken and not transmitted.
     pub has_unacknowledged_output: bool,
     /// The output waits for the client to read.

@@ -9,14 +9,16 @@ use tierkv_commands::{Arguments, Command, CommandId, CommandKind, Role, WriteKin
 use super::{HandlerResult, Refusal, Session, get_keyword, import, refuse_subcommand};
 use crate::connection::{ReplyQueue, Request, find_write_kind};
 use crate::security::{
-    AuditEvent, AuditLog, Denial, KeyDigest, KeyRights, PendingEvent, User, UserRole,
-    list_erased_keys,
+    AuditEvent, AuditLog, Denial, KeyDigest, KeyRights, PendingEvent, TokenRequest, TokenResult,
+    User, UserRole, list_erased_keys,
 };
 
 /// The subcommands and steps that the audit log names. Any other word could be a key or a password.
 const KEYWORDS: &str = "get set len reset list load show flush unblock drain hotkeys digest status \
     generation warm drop ingest begin commit abort clock writes track untrack openmigration \
     closemigration abortmigrations raisefloor restore snapshot deletesnapshot";
+const RATE_LIMIT_ERROR: &str =
+    "UNAVAILABLE too many connections of this user wait for max_commands_per_second";
 
 /// A refusal for lack of authentication or rights.
 #[derive(Debug, thiserror::Error)]
@@ -131,26 +133,51 @@ impl Session {
         }
     }
 
-    /// Returns false if `request` must wait for its user's `max_commands_per_second`.
+    /// Refuses or delays a command for its user's `max_commands_per_second`.
     #[inline(never)]
-    pub(super) fn try_acquire_tokens(&mut self, request: &Request<'_>) -> bool {
+    pub(super) fn acquire_tokens(&mut self, request: &Request<'_>) -> HandlerResult<()> {
+        use CommandId::*;
         // A slowed pipeline could outlast the drain, and its client would resend it.
         if self.worker.server.is_draining() {
-            return true;
+            return Ok(());
         }
-        let is_expiry = find_write_kind(request.command, request.arguments) == WriteKind::Expiry;
-        let (epoch, now) = (self.worker.server.start_time, request.batch.start_time);
-        if !self.rate_credit.is_waiting()
-            && self.rate_credit.acquire_tokens(epoch, now, is_expiry)
-            && let Some(user) = &self.user
-        {
+        let (write_timeout, was_waiting) =
+            (self.worker.server.config.write_timeout.get(), self.rate_credit.is_waiting());
+        let result = self.rate_credit.acquire_tokens(TokenRequest {
+            now: request.batch.start_time,
+            debt_time: request.batch.arrival.latest_time + write_timeout / 3,
+            max_delay: write_timeout * 3 / 2,
+            is_expiry: find_write_kind(request.command, request.arguments) == WriteKind::Expiry,
+        });
+        // A refusal of these would change the meaning of the commands that follow.
+        let changes_session = matches!(
+            request.command.id,
+            Multi
+                | Exec
+                | Discard
+                | Watch
+                | Unwatch
+                | Auth
+                | Hello
+                | Select
+                | Client
+                | Reset
+                | Quit
+        );
+        match result {
+            TokenResult::Granted => return Ok(()),
+            TokenResult::Refused if changes_session => return Ok(()),
+            TokenResult::Refused => return Err(Refusal::Fixed(RATE_LIMIT_ERROR)),
+            TokenResult::Delayed => {}
+        }
+        if let Some(user) = self.user.as_ref().filter(|_| !was_waiting) {
             self.worker.metrics.lock().update_user(user, |counts| counts.delay_count += 1);
         }
         // A planned move waits for the guards, and would delay other users.
-        if self.rate_credit.is_waiting() && self.replies.is_empty() {
+        if self.replies.is_empty() {
             self.router.release_guards();
         }
-        self.rate_credit.has_token()
+        Err(Refusal::Delayed)
     }
 
     fn create_audit_event(&self, action: String, key_digests: Vec<KeyDigest>) -> AuditEvent {

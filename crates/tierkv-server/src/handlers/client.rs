@@ -188,7 +188,10 @@ impl Session {
             info.user_name = user.as_ref().map(|user| user.name.clone())
         });
         self.router.read_timeout = user.as_ref().and_then(|user| user.read_timeout);
-        self.rate_credit.set_limiter(user.as_ref().and_then(|user| user.rate_limiter.clone()));
+        self.rate_credit.set_limiter(
+            user.as_ref().and_then(|user| user.rate_limiter.clone()),
+            self.worker.server.start_time,
+        );
         self.user = user;
     }
 
@@ -201,7 +204,8 @@ impl Session {
             if self.router.read_timeout == user.read_timeout {
                 self.router.read_timeout = replacement.read_timeout;
             }
-            self.rate_credit.set_limiter(replacement.rate_limiter.clone());
+            self.rate_credit
+                .set_limiter(replacement.rate_limiter.clone(), self.worker.server.start_time);
             let have_rights_changed =
                 user.rights != replacement.rights || user.role != replacement.role;
             self.user = Some(replacement.clone());

@@ -30,6 +30,11 @@ impl Library {
         self == Self::NodeRedis
     }
 
+    /// Returns whether its close ends only the sending half of the socket, which still acknowledges replies.
+    pub fn closes_only_output(self) -> bool {
+        self == Self::IoRedis
+    }
+
     /// Returns whether it uses no slot at all while `CLUSTER INFO` reports `cluster_state:fail`.
     pub fn needs_cluster_state_ok(self) -> bool {
         self == Self::IoRedis

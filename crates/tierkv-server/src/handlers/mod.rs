@@ -102,8 +102,8 @@ enum Refusal {
     Formatted(String),
     #[error(transparent)]
     Denied(Box<access::Denied>),
-    /// The command is blocked until [`GuessWait::resume_time`].
-    #[error("UNAVAILABLE the password has not been checked")]
+    /// The command is blocked until [`GuessWait::resume_time`], or by the rate limit.
+    #[error("UNAVAILABLE the command has not started")]
     Delayed,
 }
 
@@ -208,6 +208,11 @@ impl Session {
         self.user.is_some()
     }
 
+    #[inline]
+    pub fn may_half_close(&self) -> bool {
+        self.watch_guard.library.closes_only_output()
+    }
+
     pub fn is_in_transaction(&self) -> bool {
         self.transaction.is_some()
     }
@@ -234,20 +239,24 @@ impl Session {
             return Flow::Started;
         }
         self.refresh_user();
-        if !self.rate_credit.has_token() && !self.try_acquire_tokens(request) {
+        let tokens =
+            if self.rate_credit.has_token() { Ok(()) } else { self.acquire_tokens(request) };
+        if let Err(Refusal::Delayed) = tokens {
             return Flow::Blocked(Wait::Session);
         }
-        let result =
-            match self.check_permission(request).and_then(|()| self.check_database(request)) {
-                Err(refusal) => {
-                    self.is_closing |= self.user.as_ref().is_some_and(User::is_revoked);
-                    Err(refusal)
-                }
-                Ok(()) => match find_script_command(request).filter(|_| !self.is_link()) {
-                    Some(index) => self.start_script_call(request, index, cache_guard),
-                    None => self.dispatch_command(request, cache_guard),
-                },
-            };
+        let result = match tokens
+            .and_then(|()| self.check_permission(request))
+            .and_then(|()| self.check_database(request))
+        {
+            Err(refusal) => {
+                self.is_closing |= self.user.as_ref().is_some_and(User::is_revoked);
+                Err(refusal)
+            }
+            Ok(()) => match find_script_command(request).filter(|_| !self.is_link()) {
+                Some(index) => self.start_script_call(request, index, cache_guard),
+                None => self.dispatch_command(request, cache_guard),
+            },
+        };
         if self.worker.server.key_sampler.is_active()
             && let (Ok(Flow::Started), Some(key)) = (&result, request.first_key)
             && self.replies.get_last_slot().is_some()

@@ -106,6 +106,7 @@ pub(super) fn read_socket_state(stream: &TcpStream) -> Option<SocketState> {
             _ => info.tcpi_bytes_sent.saturating_sub(info.tcpi_bytes_retrans),
         },
         acknowledged_bytes: info.tcpi_bytes_acked,
+        received_bytes: info.tcpi_bytes_received,
         has_unacknowledged_output: info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0,
         is_window_closed: info.tcpi_unacked == 0 && info.tcpi_notsent_bytes > 0,
     };

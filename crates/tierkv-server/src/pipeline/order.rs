@@ -12,6 +12,9 @@ use super::{
 };
 use crate::failure::Failure;
 
+/// With more waiting commands, the passes become less frequent, so that they do not occupy the thread.
+const MAX_POLLED_COUNT: usize = 8192;
+
 /// The believed owner of a slot.
 #[derive(Clone, Copy)]
 pub(crate) struct Destination {
@@ -111,6 +114,10 @@ impl<T> Pipeline<T> {
             next_number = number + 1;
         }
         self.needs_pass &= !is_complete;
+        if is_complete && self.waiting.len() > MAX_POLLED_COUNT {
+            let delay = MAX_BACKOFF * (self.waiting.len() / (MAX_POLLED_COUNT / 2)) as u32;
+            self.retry_time = self.retry_time.map(|time| time.max(environment.get_time() + delay));
+        }
     }
 
     /// Returns false if command `number` keeps waiting.

@@ -1,6 +1,5 @@
 //! How one attempt to run a command ends. It crosses a link as a type, and becomes text only at the socket.
 
-use crate::connection::HoldCause;
 use crate::failure::Failure;
 
 /// `R` is the reply, or its location.
@@ -36,7 +35,7 @@ pub(crate) enum Refusal {
     /// Another write or a `FLUSHALL` runs first.
     SlotReserved,
     /// A write of another connection came first, so the client must be shown to be connected (A3, A8).
-    Overtaken { hold_cause: Option<HoldCause> },
+    Overtaken { needs_hold: bool },
     /// The write is too old, unless the entry node has renewed its arrival time since (A3).
     Expired,
     /// The next attempt needs no delay.

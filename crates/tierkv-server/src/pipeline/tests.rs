@@ -319,7 +319,7 @@ fn write_that_is_overtaken_again_waits_before_its_next_attempt() {
     for _ in 0..2 {
         run.pipeline.dispatch_commands(&mut run.node);
         run.pipeline.take_batch().expect("the write was sent");
-        run.pipeline.refuse_command(0, Refusal::Overtaken { hold_cause: None }, run.node.now);
+        run.pipeline.refuse_command(0, Refusal::Overtaken { needs_hold: false }, run.node.now);
     }
     run.pipeline.dispatch_commands(&mut run.node);
     assert!(run.pipeline.take_batch().is_none());

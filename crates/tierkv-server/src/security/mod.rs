@@ -14,7 +14,7 @@ pub(crate) use self::audit::{
     AuditEvent, AuditLog, KeyDigest, OK_OUTCOME, PendingEvent, PendingEvents,
 };
 pub(crate) use self::guess_limiter::{GuessLimiter, GuessResult};
-pub(crate) use self::rate_limit::RateCredit;
+pub(crate) use self::rate_limit::{RateCredit, TokenRequest, TokenResult};
 pub(crate) use self::rights::{Denial, KeyRights, list_erased_keys};
 pub use self::tls::{SharedAcceptor, TlsConfig, TlsError};
 pub use self::users::{DEFAULT_USER_NAME, User, UserRole, Users};

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tierkv_runtime::instrument::plant_bug;
 use tierkv_server::{Port, ServerConfig};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
@@ -16,8 +16,10 @@ use crate::harness::{Deployment, Node, get_namespace};
 const SOCKET_BYTES: usize = 64 * 1024;
 /// The socket buffers of a client and of a proxy.
 const QUEUED_BYTES: usize = 16 << 20;
-/// A proxy notices room in its send buffer only once this much is free.
+/// A proxy with default socket buffers delivers this much input between a reset and its own close.
 const PROXY_WAKE_BYTES: usize = 2 << 20;
+/// The same for the shipped load balancer.
+const BALANCER_WAKE_BYTES: usize = 400 << 10;
 const PROXY_DELAY: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -26,6 +28,8 @@ enum Path {
     Direct,
     /// The proxy acknowledges all output, and passes that reset on once it can write again.
     Proxy,
+    /// A proxy with small socket buffers.
+    Balancer,
 }
 
 #[derive(Default)]
@@ -40,7 +44,8 @@ fn create_write(key: &str) -> String {
     format!("SET {key} {:04000}", 0)
 }
 
-/// Repeats `commands` until the close, and then delivers what the socket buffers still hold. An error ends it.
+/// Repeats `commands` until the close, and then delivers what the socket buffers still hold. An error ends it,
+/// except behind the balancer.
 fn start_stream(node: &Node, port: Port, path: Path, commands: &[String]) -> Arc<StreamState> {
     let (mut writer, server_input) = tokio::io::duplex(SOCKET_BYTES);
     let (mut reader, server_output) = tokio::io::duplex(SOCKET_BYTES);
@@ -49,9 +54,10 @@ fn start_stream(node: &Node, port: Port, path: Path, commands: &[String]) -> Arc
     let (send_state, receive_state) = (state.clone(), state.clone());
     let sender = tokio::spawn(async move {
         let (mut closed_bytes, mut reset_bytes) = (0, 0);
+        let wake_bytes = if path == Path::Proxy { PROXY_WAKE_BYTES } else { BALANCER_WAKE_BYTES };
         while closed_bytes < QUEUED_BYTES
-            && reset_bytes < PROXY_WAKE_BYTES
-            && send_state.error_count.load(Ordering::Relaxed) == 0
+            && reset_bytes < wake_bytes
+            && (path == Path::Balancer || send_state.error_count.load(Ordering::Relaxed) == 0)
             && writer.write_all(&input).await.is_ok()
         {
             closed_bytes += input.len() * usize::from(send_state.close.is_cancelled());
@@ -97,7 +103,8 @@ async fn abandon_stream(
 ) -> String {
     let [entry, owner] = Deployment::default().start_nodes().await;
     let (key, mut other) = (owner.find_owned_key(), owner.connect());
-    let (node, port) = if is_forwarded { (&entry, Port::Proxy) } else { (&owner, Port::Cluster) };
+    let port = if is_forwarded || path != Path::Direct { Port::Proxy } else { Port::Cluster };
+    let node = if is_forwarded { &entry } else { &owner };
     let stream = start_stream(node, port, path, &create_round(&key));
     // Each conflict makes the node read ahead.
     let end_time = Instant::now() + duration;
@@ -164,30 +171,106 @@ async fn run_contended_stream(
 
 #[tokio::test(start_paused = true)]
 async fn contended_backlog_is_slowed_and_not_failed() {
-    for is_forwarded in [false, true] {
-        for client_buffer_bytes in [4 << 20, 512 << 20] {
-            let (reply_count, error_count) =
-                run_contended_stream(is_forwarded, client_buffer_bytes, "SET key 1").await;
-            assert!(
-                reply_count > 100 && error_count == 0,
-                "{reply_count} replies, {error_count} errors: {is_forwarded}, {client_buffer_bytes}"
-            );
-        }
+    for (is_forwarded, client_buffer_bytes, conflict) in [
+        (false, 4 << 20, "SET key 1"),
+        (false, 4 << 20, "DEL key"),
+        (false, 512 << 20, "SET key 1"),
+        (true, 512 << 20, "SET key 1"),
+        (true, 512 << 20, "DEL key"),
+    ] {
+        let (reply_count, error_count) =
+            run_contended_stream(is_forwarded, client_buffer_bytes, conflict).await;
+        // A delete causes holds from the start, and an overwrite only after 4 s.
+        let min_count = if conflict == "DEL key" { 80 } else { 100 };
+        assert!(
+            reply_count > min_count && error_count == 0,
+            "{reply_count} replies, {error_count} errors: {is_forwarded}, {client_buffer_bytes}, {conflict}"
+        );
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn planted_bugs_fail_a_contended_backlog() {
-    for bug in ["no_probe_bytes", "no_backlog_reservation"] {
+    for (bug, is_forwarded, client_buffer_bytes) in
+        [("no_probe_bytes", true, 512 << 20), ("no_backlog_reservation", false, 4 << 20)]
+    {
         plant_bug(Some(bug));
-        assert_ne!(run_contended_stream(false, 4 << 20, "SET key 1").await.1, 0, "{bug}");
+        assert_ne!(
+            run_contended_stream(is_forwarded, client_buffer_bytes, "SET key 1").await.1,
+            0,
+            "{bug}"
+        );
     }
+}
+
+/// Sends 100,000 writes of 5,000 keys, each followed by `suffix`, while another client applies `conflict` to 200
+/// of the keys a second. Returns the first error, or that it took over 10 s.
+async fn run_contended_backfill(
+    write: &str,
+    suffix: Option<&str>,
+    conflict: &str,
+) -> Option<String> {
+    let server_config = ServerConfig { client_buffer_bytes: 64 << 20, ..ServerConfig::default() };
+    let nodes: [_; 2] = Deployment { server_config, ..Deployment::default() }.start_nodes().await;
+    let (stream, server_stream) = tokio::io::duplex(SOCKET_BYTES);
+    nodes[0].serve_stream(Port::Proxy, server_stream);
+    let ((reader, mut writer), mut other) =
+        (tokio::io::split(stream), nodes[1].connect_to_port(Port::Proxy));
+    let commands = (0..100_000).flat_map(|index| {
+        let write = format!("{write} row{} {:0200}", index % 5000, 0);
+        [write].into_iter().chain(suffix.map(String::from))
+    });
+    let commands = Vec::from_iter(commands);
+    let send_conflicts = async {
+        for index in 0..3000 {
+            other.send(&[conflict.replace("key", &format!("row{}", index * 1237 % 5000))]).await;
+            sleep(Duration::from_millis(5)).await;
+        }
+    };
+    let send_commands = async {
+        sleep(Duration::from_secs(5)).await;
+        writer.write_all(&encode_commands(&commands)).await.unwrap();
+        std::future::pending().await
+    };
+    let find_error = async {
+        let mut lines = BufReader::new(reader).lines();
+        for _ in &commands {
+            let reply = lines.next_line().await.unwrap().unwrap();
+            if reply.starts_with('-') {
+                return Some(reply);
+            }
+        }
+        None
+    };
+    tokio::select! {
+        biased;
+        error = find_error => error,
+        error = send_commands => error,
+        () = send_conflicts => Some("timeout".into()),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_hold_releases_all_overtaken_writes_of_a_backfill() {
+    for (write, suffix, conflict) in [
+        ("SET", None, "DEL key"),
+        ("SET", Some("GET absent"), "SET key 1"),
+        ("EVAL redis.call('SET',KEYS[1],ARGV[1]) 1", None, "DEL {key}other"),
+    ] {
+        assert_eq!(
+            run_contended_backfill(write, suffix, conflict).await,
+            None,
+            "{write}, {conflict}"
+        );
+    }
+    plant_bug(Some("overtaken_write_blocks_backlog"));
+    assert_ne!(run_contended_backfill("SET", None, "DEL key").await, None);
 }
 
 /// The node owes the connection no output. Other keys have filled its table of recent writes.
 #[tokio::test(start_paused = true)]
 async fn backfill_of_an_idle_connection_starts_on_a_busy_node() {
-    for client_buffer_bytes in [4 << 20, 512 << 20] {
+    for client_buffer_bytes in [8 << 20, 512 << 20] {
         let mut deployment = Deployment::default();
         deployment.engine_config.write_queue_bytes = 16 << 20;
         deployment.server_config.client_buffer_bytes = client_buffer_bytes;
@@ -228,30 +311,31 @@ async fn replies_do_not_date_the_later_parts_of_a_backlog() {
     }
 }
 
-/// Only a delete makes the node refuse a write for which it has neither output nor memory.
+/// The node owes no output, so only a read of the client's whole send buffer can exclude a close.
 #[tokio::test(start_paused = true)]
-async fn backfill_beyond_the_client_buffers_starts_behind_an_overwrite() {
-    let server_config = ServerConfig { client_buffer_bytes: 4 << 20, ..ServerConfig::default() };
+async fn first_write_of_a_backfill_runs_behind_a_conflict_only_with_memory_for_its_check() {
     let writes = Vec::from_iter((0..3000).map(|index| create_write(&index.to_string())));
-    for (later_write, expected) in [("SET 0 1", "+OK"), ("DEL 0", "-UNAVAILABLE")] {
-        let deployment =
-            Deployment { server_config: server_config.clone(), ..Deployment::default() };
-        let nodes: [_; 2] = deployment.start_nodes().await;
-        for node in &nodes {
-            let mut client = node.connect_to_port(Port::Proxy);
-            client.call("PING").await;
-            sleep(Duration::from_millis(300)).await;
-            node.connect_to_port(Port::Proxy).call(later_write).await;
-            let replies = client.run_pipeline(&writes).await;
-            assert!(replies[0].starts_with(expected), "{later_write}: {}", replies[0]);
-            assert!(expected != "+OK" || replies.iter().all(|reply| reply == "+OK"));
+    for (client_buffer_bytes, expected) in [(4 << 20, "-UNAVAILABLE"), (8 << 20, "+OK")] {
+        for later_write in ["SET 0 1", "DEL 0"] {
+            let server_config = ServerConfig { client_buffer_bytes, ..ServerConfig::default() };
+            let deployment = Deployment { server_config, ..Deployment::default() };
+            let nodes: [_; 2] = deployment.start_nodes().await;
+            for node in &nodes {
+                let mut client = node.connect_to_port(Port::Proxy);
+                client.call("PING").await;
+                sleep(Duration::from_millis(300)).await;
+                node.connect_to_port(Port::Proxy).call(later_write).await;
+                let replies = client.run_pipeline(&writes).await;
+                assert!(replies[0].starts_with(expected), "{later_write}: {}", replies[0]);
+                assert_eq!(replies[1..].iter().find(|reply| *reply != "+OK"), None);
+            }
         }
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn backlog_without_memory_for_a_hold_loses_only_its_writes_to_deleted_keys() {
-    let server_config = ServerConfig { client_buffer_bytes: 4 << 20, ..ServerConfig::default() };
+async fn backlog_without_memory_for_a_hold_loses_only_its_overtaken_writes() {
+    let server_config = ServerConfig { client_buffer_bytes: 400 << 10, ..ServerConfig::default() };
     let [entry, owner] = Deployment { server_config, ..Deployment::default() }.start_nodes().await;
     let key = owner.find_owned_key();
     let other_key = (0..)
@@ -262,7 +346,7 @@ async fn backlog_without_memory_for_a_hold_loses_only_its_writes_to_deleted_keys
     commands[200] = create_write(&key);
     let script = format!("EVAL redis.call('DEL',ARGV[1]) 1 {key}2 {key}");
     for (node, port, delete) in [
-        (&owner, Port::Cluster, format!("DEL {key}")),
+        (&owner, Port::Proxy, format!("DEL {key}")),
         (&entry, Port::Proxy, format!("DEL {key}")),
         (&entry, Port::Proxy, script),
     ] {
@@ -277,37 +361,64 @@ async fn backlog_without_memory_for_a_hold_loses_only_its_writes_to_deleted_keys
     }
 }
 
-/// Known issue: journal/bugs/contended-backlog-replaces-later-write.md
+/// Like ioredis, the client closes only its sending half, behind 2 MB in its socket, and keeps reading.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the abandoned backlog replaced the write")]
-async fn known_bug_contended_backlog_behind_a_proxy_replaces_no_later_write() {
+async fn half_closed_backlog_replaces_no_later_write() {
     let [node] = Deployment::default().start_nodes().await;
-    let (stream, mut other) =
-        (start_stream(&node, Port::Proxy, Path::Proxy, &create_round("key")), node.connect());
-    for _ in 0..100 {
-        other.call("SET keyother 1").await;
-        sleep(Duration::from_millis(100)).await;
+    let mut commands = vec![[create_write("other"), "WAIT 1 0".into()]; 500].concat();
+    commands[100] = create_write("key");
+    for (library, expected) in [("ioredis", ":3"), ("other", ":4000")] {
+        let (stream, server_stream) = tokio::io::duplex(SOCKET_BYTES);
+        node.serve_stream(Port::Proxy, server_stream);
+        let (mut reader, mut writer) = tokio::io::split(stream);
+        let name = [format!("CLIENT SETINFO LIB-NAME {library}")];
+        writer.write_all(&encode_commands(&name)).await.unwrap();
+        reader.read_exact(&mut [0; 5]).await.unwrap();
+        let send_commands = async {
+            writer.write_all(&encode_commands(&commands)).await.unwrap();
+            writer.shutdown().await.unwrap();
+        };
+        let write_later = async {
+            sleep(Duration::from_millis(50)).await;
+            assert_eq!(node.connect().call("SET key new").await, "+OK");
+        };
+        let receive_replies = async { reader.read_to_end(&mut Vec::new()).await.unwrap() };
+        tokio::join!(send_commands, write_later, receive_replies);
+        assert_eq!(node.connect().call("STRLEN key").await, expected, "{library}");
     }
-    assert_eq!(stream.error_count.load(Ordering::Relaxed), 0);
-    stream.close.cancel();
-    assert_eq!(other.call("SET key new").await, "+OK");
-    sleep(Duration::from_secs(10)).await;
-    assert_eq!(other.call("STRLEN key").await, ":3", "the abandoned backlog replaced the write");
 }
 
-/// Known issue: journal/bugs/contended-backlog-is-slow-or-refused.md
+/// The holds have filled the memory that they may use, and in the second case all client buffers.
+#[tokio::test(start_paused = true)]
+async fn contended_backlog_behind_the_balancer_replaces_no_later_write() {
+    for (client_buffer_bytes, bug, expected) in [
+        (512 << 20, None, ":3"),
+        (2 << 20, None, ":3"),
+        (2 << 20, Some("missing_memory_proves_client"), ":4000"),
+    ] {
+        plant_bug(bug);
+        let server_config = ServerConfig { client_buffer_bytes, ..ServerConfig::default() };
+        let [node] = Deployment { server_config, ..Deployment::default() }.start_nodes().await;
+        let (stream, mut other) = (
+            start_stream(&node, Port::Proxy, Path::Balancer, &create_round("key")),
+            node.connect(),
+        );
+        for _ in 0..100 {
+            other.call("SET keyother 1").await;
+            sleep(Duration::from_millis(100)).await;
+        }
+        assert!(client_buffer_bytes == 2 << 20 || stream.error_count.load(Ordering::Relaxed) == 0);
+        stream.close.cancel();
+        assert_eq!(other.call("SET key new").await, "+OK");
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(other.call("STRLEN key").await, expected, "{client_buffer_bytes}, {bug:?}");
+    }
+}
+
+/// Known issue: journal/bugs/slow-contended-backlog-exhausts-buffers.md
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "a healthy backlog got an error")]
-async fn known_bug_backlog_beside_deletes_of_its_keys_gets_no_error() {
-    let (_, error_count) = run_contended_stream(false, 512 << 20, "DEL key").await;
+async fn known_bug_slow_contended_backlog_needs_no_growing_buffer() {
+    let (_, error_count) = run_contended_stream(true, 4 << 20, "SET key 1").await;
     assert_eq!(error_count, 0, "a healthy backlog got an error");
-}
-
-/// Known issue: journal/bugs/contended-backlog-is-slow-or-refused.md
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the conflicts more than halved the rate")]
-async fn known_bug_backlog_beside_overwrites_keeps_half_of_its_rate() {
-    let (free_count, _) = run_contended_stream(false, 512 << 20, "SET unrelated 1").await;
-    let (contended_count, _) = run_contended_stream(false, 512 << 20, "SET key 1").await;
-    assert!(2 * contended_count > free_count, "the conflicts more than halved the rate");
 }

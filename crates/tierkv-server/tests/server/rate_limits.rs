@@ -76,18 +76,62 @@ async fn writes_beyond_the_rate_are_slowed_and_do_not_fail() {
     }
 }
 
+/// The expiry commands follow the last write that fits the limit on the debt.
 #[tokio::test(start_paused = true)]
-async fn wait_separates_no_expiry_from_its_write() {
+async fn debt_is_limited_but_separates_no_expiry_from_its_write() {
+    const DEBT_LIMIT: usize = 32 * 1024;
     let [node] = create_deployment().start_nodes().await;
+    let (mut client, mut other) = (
+        connect_as(&node, Port::Proxy, "slow").await,
+        connect_as(&node, Port::Proxy, "free").await,
+    );
+    let increments = vec!["INCR k"; DEBT_LIMIT + 2];
+    client
+        .send(
+            &[
+                &increments[..],
+                &["EXPIRE k 1000", "EXPIRE k 500", "EXPIRE k 100"],
+                &["INCR k"; 100],
+            ]
+            .concat(),
+        )
+        .await;
+    sleep(Duration::from_millis(1500)).await;
+    assert_eq!(other.call("GET k").await, format!("${}", DEBT_LIMIT + 2));
+    assert!(matches!(&*other.call("TTL k").await, ":99" | ":100"));
+    sleep(Duration::from_secs(13)).await;
+    assert_eq!(other.call("GET k").await, format!("${}", DEBT_LIMIT + 12));
+
+    // A close does not cancel the debt.
+    drop(client);
+    sleep(Duration::from_secs(5)).await;
     let mut client = connect_as(&node, Port::Proxy, "slow").await;
-    let start_time = Instant::now();
-    client.send(&[["SET k 1"; 11].as_slice(), &["EXPIRE k 100"; 4], &["SET k 2"]].concat()).await;
-    let mut times_seconds = Vec::new();
-    for _ in 0..16 {
-        assert!(!client.receive().await.starts_with('-'));
-        times_seconds.push(start_time.elapsed().as_secs());
+    client.send(&["INCR k2"; 100]).await;
+    sleep(Duration::from_secs(2)).await;
+    assert!(other.call("GET k2").await[1..].parse::<u32>().unwrap() < 15);
+}
+
+#[tokio::test(start_paused = true)]
+async fn command_whose_reply_would_miss_a_client_timeout_is_refused_without_an_effect() {
+    let [node] = create_deployment().start_nodes().await;
+    let mut clients = join_all([(); 20].map(|()| connect_as(&node, Port::Proxy, "slow"))).await;
+    let calls = clients.iter_mut().map(|client| timeout(CLIENT_TIMEOUT, client.call("INCR k")));
+    let replies = Vec::from_iter(join_all(calls).await.into_iter().map(Result::unwrap));
+    let refusals = replies.iter().filter(|reply| reply.starts_with("-UNAVAILABLE too many"));
+    assert_eq!(refusals.count(), 15);
+    assert_eq!(connect_as(&node, Port::Proxy, "free").await.call("GET k").await, "$5");
+}
+
+#[tokio::test(start_paused = true)]
+async fn refusal_runs_no_command_outside_its_transaction() {
+    let [node] = create_deployment().start_nodes().await;
+    let mut clients = join_all([(); 6].map(|()| connect_as(&node, Port::Proxy, "slow"))).await;
+    for client in &mut clients[1..] {
+        client.send(&["PING"]).await;
     }
-    assert_eq!(times_seconds[10..], [10, 10, 10, 10, 14, 15]);
+    sleep(Duration::from_millis(1)).await;
+    let steps = [("MULTI", "+OK"), ("INCR k", "-UNAVAILABLE"), ("EXEC", "-EXECABORT")];
+    clients[0].check_pipeline(&steps).await;
 }
 
 /// Like redis-py, the client sends its whole pipeline first, and gives each socket call 5 s.
@@ -106,7 +150,7 @@ async fn long_pipeline_gets_its_replies_before_a_client_timeout() {
 #[tokio::test(start_paused = true)]
 async fn write_that_waits_beyond_write_timeout_applies_only_if_its_client_is_connected() {
     let [node] = create_deployment().start_nodes().await;
-    let mut clients = join_all([(); 8].map(|()| connect_as(&node, Port::Proxy, "slow"))).await;
+    let mut clients = join_all([(); 4].map(|()| connect_as(&node, Port::Proxy, "slow"))).await;
     for (index, client) in clients.iter_mut().enumerate() {
         client.send(&["GET k", &format!("SET k{index} 1")]).await;
     }
@@ -116,7 +160,7 @@ async fn write_that_waits_beyond_write_timeout_applies_only_if_its_client_is_con
         assert_eq!(client.receive_replies(2).await, ["$null", "+OK"]);
     }
     sleep(CLIENT_TIMEOUT).await;
-    assert_eq!(connect_as(&node, Port::Proxy, "free").await.call("GET k7").await, "$null");
+    assert_eq!(connect_as(&node, Port::Proxy, "free").await.call("GET k3").await, "$null");
 }
 
 #[tokio::test(start_paused = true)]
@@ -179,7 +223,7 @@ async fn entry_node_counts_the_commands_and_errors_of_each_user() {
 #[tokio::test(start_paused = true)]
 async fn write_that_waits_beyond_a_client_timeout_undoes_no_later_write() {
     for (bug, expected) in
-        [(None, "*[$null $new $1]"), (Some("rate_wait_hides_conflicts"), "*[$1 $1 $1]")]
+        [(None, "*[$null $new $1]"), (Some("rate_wait_has_no_limit"), "*[$1 $1 $1]")]
     {
         plant_bug(bug);
         let nodes: [_; 2] = create_deployment().start_nodes().await;

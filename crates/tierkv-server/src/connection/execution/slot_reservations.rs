@@ -12,8 +12,8 @@ use parking_lot::Mutex;
 use tierkv_format::SLOT_COUNT;
 use tokio::time::Instant;
 
-/// Covers the commit of the message's other writes, which delays its response, and one round trip.
-const RESERVATION_TIMEOUT: Duration = Duration::from_millis(500);
+/// Covers the rest of a backlog's running hold, and the next one (A9).
+const RESERVATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) struct SlotReservations {
     /// By slot and client ID.

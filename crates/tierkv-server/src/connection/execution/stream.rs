@@ -3,7 +3,7 @@
 //! Invariant: a command that names a predecessor starts only if that one has started in this stream, and
 //! no command of its slot has been refused since (F5).
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
@@ -61,6 +61,8 @@ pub(super) struct Stream {
     /// The commands that the latest step has refused.
     pub(super) refusals: Vec<(CommandNumber, Refusal)>,
     pub(super) refused_slots: BTreeMap<u16, Refusal>,
+    /// The slots whose reservations end with the running batch, which may have further writes to them.
+    released_slots: BTreeSet<u16>,
     /// The number of final elements of `batches` that have commands to start.
     waiting_batch_count: usize,
     /// That of the first command since the stream was last without unfinished ones.
@@ -98,6 +100,7 @@ impl Stream {
             started: VecDeque::new(),
             refusals: Vec::new(),
             refused_slots: BTreeMap::new(),
+            released_slots: BTreeSet::new(),
             waiting_batch_count: 0,
             first_number: None,
             descriptors: ByteQueue::default(),
@@ -314,6 +317,11 @@ impl Stream {
         self.descriptors = descriptors;
         self.batches[index].descriptor_bytes -= started_bytes;
         self.batches[index].header.credit_bytes = credit_bytes as u64;
+        while self.batches[index].descriptor_bytes == 0
+            && let Some(slot) = self.released_slots.pop_first()
+        {
+            server.slot_reservations.release_slot(slot, header.client_id);
+        }
         if has_read {
             worker.write_scheduler.record_reads(now);
         }
@@ -466,9 +474,10 @@ impl Stream {
             });
             batch.started_count += 1;
         }
+        let mut is_repeated_refusal = false;
         if let Some(refusal) = refusal {
             self.refusals.push((command.number, refusal));
-            self.refused_slots.insert(command.slot, refusal);
+            is_repeated_refusal = self.refused_slots.insert(command.slot, refusal).is_some();
             while self.consumed_bytes < command.request_bytes as usize
                 && let Ok(true) = self.input.fill_window(true, server.key_hasher)
             {
@@ -480,14 +489,15 @@ impl Stream {
             self.session.finish_forwarded_command();
         }
         if command.write.is_some_and(|write| write.was_overtaken)
+            && !is_repeated_refusal
             && !is_bug_planted("no_slot_reservation")
         {
-            let (reservations, client_id) = (&server.slot_reservations, batch.header.client_id);
-            match refusal {
-                Some(Refusal::Overtaken { .. }) => {
-                    reservations.reserve_slot(command.slot, client_id, Instant::now())
-                }
-                _ => reservations.release_slot(command.slot, client_id),
+            if let Some(Refusal::Overtaken { .. }) = refusal {
+                let client_id = batch.header.client_id;
+                server.slot_reservations.reserve_slot(command.slot, client_id, Instant::now());
+                self.released_slots.remove(&command.slot);
+            } else {
+                self.released_slots.insert(command.slot);
             }
         }
     }
@@ -503,9 +513,9 @@ fn convert_wait(session: &mut Session, wait: Wait) -> Poll<Refusal> {
         Wait::Memory => Refusal::NoMemory,
         Wait::Credit { reply_bytes } => Refusal::NoCredit { reply_bytes },
         Wait::CloseCheck => {
-            let hold_cause = session.write_gate.get_hold().map(|(_, cause)| cause);
+            let needs_hold = session.write_gate.get_hold().is_some();
             session.write_gate.finish_close_check(false);
-            Refusal::Overtaken { hold_cause }
+            Refusal::Overtaken { needs_hold }
         }
     })
 }

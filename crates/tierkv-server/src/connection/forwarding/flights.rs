@@ -12,10 +12,11 @@ use tokio::time::Instant;
 use super::destinations::{LOCAL_LINK_ID, UsedLinks};
 use super::encode_arrival;
 use super::entry_round::EntryRound;
-use super::forwarder::{ACCEPTANCE_WINDOW_BYTES, ConnectionState, Forwarder, Part};
+use super::forwarder::{ConnectionState, Forwarder, Part};
 use super::legacy::encode_request;
 use super::remote_watch::WatchHolder;
 use crate::connection::execution::Executor;
+use crate::connection::limits::ACCEPTANCE_WINDOW_BYTES;
 use crate::handlers::LinkWatches;
 use crate::link::{
     BatchHeader, ClockOffset, ForwardedCommand, ForwardedWrite, Link, LinkEvent, LinkVersion,

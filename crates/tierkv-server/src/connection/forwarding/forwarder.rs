@@ -24,10 +24,6 @@ use crate::connection::{AdmissionResult, ReplyQueue, WriteGate};
 use crate::pipeline::{Access, Command, CreditLimits, Pipeline, Release};
 use crate::worker::Worker;
 
-/// A connection admits no command while requests of this size have not started on their owners. So an
-/// owner slows it as TCP slows a client of the direct port.
-pub(super) const ACCEPTANCE_WINDOW_BYTES: usize = 256 * 1024;
-
 pub(crate) struct WriteState {
     pub arrival: Arrival,
     /// Present if it was overtaken: the number of checks for a close that had finished by then.
@@ -55,7 +51,7 @@ pub(crate) struct Part {
     pub request: StoredRequest,
     pub is_resp3: bool,
     pub drop_erased_writes: bool,
-    /// It does not count against [`ACCEPTANCE_WINDOW_BYTES`].
+    /// It does not count against [`Limits::unaccepted_bytes`].
     pub is_accepted: bool,
     pub write: Option<Box<WriteState>>,
     /// With the number of its earlier `WATCH` commands.
@@ -98,7 +94,8 @@ pub(crate) struct Forwarder {
     command_wait: CommandWait,
     pub requests: RequestLog,
     timer: Option<Pin<Box<Sleep>>>,
-    was_checking_close: bool,
+    /// That of the write gate at the latest poll.
+    finished_check_count: u16,
 }
 
 impl Forwarder {
@@ -116,7 +113,7 @@ impl Forwarder {
             command_wait: CommandWait::default(),
             requests: RequestLog::default(),
             timer: None,
-            was_checking_close: false,
+            finished_check_count: 0,
         }
     }
 
@@ -157,7 +154,7 @@ impl Forwarder {
     /// Returns whether the connection must admit no further command, because of the size of its requests.
     #[inline]
     pub(in crate::connection) fn is_full(&self, limits: &Limits) -> bool {
-        self.unaccepted_bytes >= ACCEPTANCE_WINDOW_BYTES
+        self.unaccepted_bytes >= limits.unaccepted_bytes
             || self.heap_bytes + self.part_count * Pipeline::<Part>::COMMAND_BYTES
                 >= limits.retained_bytes
     }
@@ -259,7 +256,8 @@ impl Forwarder {
         state.replies.max_held_bytes = state.limits.reply_bytes;
         let mut has_progress = self.poll_responses(context, state, now)?;
         has_progress |= self.poll_hedges(context, state, now);
-        if std::mem::replace(&mut self.was_checking_close, state.gate.needs_close_check()) {
+        let check_count = state.gate.get_finished_check_count();
+        if std::mem::replace(&mut self.finished_check_count, check_count) != check_count {
             self.pipeline.request_pass();
         }
         let (mut used_links, worker) = (UsedLinks::new(), state.worker);

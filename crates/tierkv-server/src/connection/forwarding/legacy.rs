@@ -11,8 +11,8 @@ use prost::Message as _;
 use tierkv_cluster::WitnessList;
 use tierkv_commands::{CommandKind, find_command};
 
+use crate::connection::AdmissionResult;
 use crate::connection::execution::Executor;
-use crate::connection::{AdmissionResult, HoldCause};
 use crate::failure::{Cause, FAILURE_CODES, Failure, ForwardedFailure};
 use crate::link::{
     ArrivalTimes, BatchHeader, ForwardedCommand, ForwardedWrite, InboundLink, InboundRequest,
@@ -165,8 +165,8 @@ impl CommandResult {
                 Refusal::Unreachable | Refusal::NoMemory | Refusal::SlotReserved => {
                     create(ResultKind::Refused)
                 }
-                Refusal::Overtaken { hold_cause } => {
-                    Self { needs_hold: hold_cause.is_some(), ..create(ResultKind::Overtaken) }
+                Refusal::Overtaken { needs_hold } => {
+                    Self { needs_hold, ..create(ResultKind::Overtaken) }
                 }
                 Refusal::Expired => create(ResultKind::Expired),
                 Refusal::NoCredit { .. } | Refusal::Retry => create(ResultKind::Deferred),
@@ -183,9 +183,7 @@ impl CommandResult {
                 );
             }
             ResultKind::Refused => Refusal::NoOwner { epoch: self.epoch },
-            ResultKind::Overtaken => {
-                Refusal::Overtaken { hold_cause: self.needs_hold.then_some(HoldCause::Removal) }
-            }
+            ResultKind::Overtaken => Refusal::Overtaken { needs_hold: self.needs_hold },
             ResultKind::Expired => Refusal::Expired,
             ResultKind::Deferred => Refusal::NoCredit { reply_bytes: 0 },
         }))

@@ -244,11 +244,11 @@ impl Forwarder {
                     link.owner_polls.record_refusal(namespace, command.epoch, now);
                 }
             }
-            (Refusal::Overtaken { hold_cause }, Some(write)) => {
+            (Refusal::Overtaken { needs_hold }, Some(write)) => {
                 record_probe("server.forwarded_write_overtaken");
                 state.gate.request_overtaken_write_check(write.arrival, write.is_continuation());
-                if let Some(cause) = hold_cause {
-                    state.gate.request_hold(write.arrival, cause);
+                if needs_hold {
+                    state.gate.request_hold(write.arrival);
                 }
                 write.awaited_check_number = Some(state.gate.get_finished_check_count());
             }

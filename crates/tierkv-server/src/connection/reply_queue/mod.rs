@@ -72,6 +72,7 @@ pub(crate) struct ReplyQueue {
     /// When a read last failed because waiting had shortened its timeout.
     pub(super) last_overdue_time: Option<Instant>,
     last_indeterminate_sequence: Option<u64>,
+    pub(super) last_failure_sequence: Option<u64>,
     /// The sequence number after the latest `INDETERMINATE` and the failures that directly follow it.
     failure_end_sequence: Option<u64>,
     write_reply_time: Option<Instant>,

@@ -101,6 +101,9 @@ impl ReplyQueue {
             failure.map(|failure| self.redirect_filter.filter_failure(sequence, label, failure));
         failure.iter().for_each(|failure| recorder.record_failure(failure));
         self.has_released_failure |= failure.as_ref().is_some_and(Failure::is_transient);
+        if failure.is_some() {
+            self.last_failure_sequence = Some(sequence);
+        }
         let is_indeterminate = failure.as_ref().is_some_and(Failure::may_apply);
         if is_indeterminate {
             self.last_indeterminate_sequence = Some(sequence);

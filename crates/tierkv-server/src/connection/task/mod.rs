@@ -68,7 +68,7 @@ impl<T: Transport> Connection<T> {
             session.enable_proxy();
         }
         Self {
-            reader: Reader::new(&transport, connect_time),
+            reader: Reader::new(&transport, port, connect_time),
             transport,
             output: Output::default(),
             abandonment_token: None,
@@ -137,11 +137,7 @@ impl<T: Transport> Connection<T> {
             has_progress |= self.poll_forwarded_commands(context)?;
             has_progress |= self.poll_client_checks(context);
             has_progress |= self.session.poll_script_fetch(context);
-            if let Some(start_time) = self.session.rate_credit.poll_wait(context) {
-                self.reader.record_rate_wait(start_time, &self.session);
-                self.runner.renew_input_time();
-                has_progress = true;
-            }
+            has_progress |= self.poll_rate_limit(context);
             has_progress |= self.session.load_gate.poll_wait(context);
             has_progress |= self.session.reply_gate.poll_wait(context);
             has_progress |= self.runner.poll_waits(context, &mut self.session);
@@ -183,9 +179,19 @@ impl<T: Transport> Connection<T> {
         let Session { reply_gate, worker, .. } = &mut self.session;
         reply_gate.update_state(&worker.server.client_memory, self.reservation.get_byte_count());
         let input_bytes = self.get_input_size_bytes();
-        let get_budget = |session: &Session| Budget {
-            limits: get_limits(session, &self.reservation, input_bytes),
-            unsent_bytes: self.output.get_unsent_bytes(),
+        let is_contended = self.reader.is_contended() && self.session.proxy.is_some();
+        self.session.proxy.iter_mut().for_each(|proxy| proxy.is_contended = is_contended);
+        let get_budget = |session: &Session| {
+            let limits = get_limits(session, &self.reservation, input_bytes);
+            Budget {
+                limits: if is_contended {
+                    limits
+                        .widen_for_holds(&session.worker.server, self.reservation.get_byte_count())
+                } else {
+                    limits
+                },
+                unsent_bytes: self.output.get_unsent_bytes(),
+            }
         };
         self.runner.start_commands(
             context,
@@ -199,7 +205,13 @@ impl<T: Transport> Connection<T> {
     /// Unsent replies delay no command below their limit. On a busy machine, they also wait for a fast reader.
     #[inline]
     fn record_output_state(&mut self) {
-        let unsent_bytes = self.output.get_queue().get_length();
+        if self.session.rate_credit.is_limited() {
+            let limits = get_limits(&self.session, &self.reservation, self.get_input_size_bytes());
+            self.session.rate_credit.allows_debt = self.output.get_unpaid_bytes()
+                < limits.reply_bytes
+                && self.reader.get_arrivals().get_peer_state() == PeerState::Open;
+        }
+        let unsent_bytes = self.output.get_unsent_bytes();
         let is_output_full = unsent_bytes > 0
             && unsent_bytes
                 >= get_limits(&self.session, &self.reservation, self.get_input_size_bytes())
@@ -234,10 +246,22 @@ impl<T: Transport> Connection<T> {
             gate: write_gate,
             arrivals: self.reader.get_arrivals(),
             limits,
-            unsent_bytes: self.output.get_queue().get_length(),
+            unsent_bytes: self.output.get_unsent_bytes(),
             is_memory_exhausted: reply_gate.is_closed(),
         };
         proxy.forwarder.poll_commands(context, state)
+    }
+
+    #[inline]
+    fn poll_rate_limit(&mut self, context: &mut Context<'_>) -> bool {
+        let Some(delay_start_time) = self.session.rate_credit.poll_wait(context) else {
+            return false;
+        };
+        if let Some(start_time) = delay_start_time {
+            self.reader.record_rate_wait(start_time, &self.session);
+            self.runner.renew_input_time();
+        }
+        true
     }
 
     #[inline]
@@ -310,11 +334,25 @@ impl<T: Transport> Connection<T> {
 
     #[inline]
     fn release_replies(&mut self) -> bool {
-        let Session { replies, router, worker, peer_address, user, proxy, .. } = &mut self.session;
+        let Session { replies, router, worker, peer_address, user, proxy, rate_credit, .. } =
+            &mut self.session;
+        let (old_sequence, old_bytes) =
+            (replies.get_first_sequence(), self.output.get_queue().get_length());
         let client = ClientLabel { peer_address, user: user.as_ref() };
         let record_redirect = |slot, redirect: &_| router.record_redirect(slot, redirect);
         let mut has_progress =
             replies.release_replies(self.output.get_queue(), worker, client, record_redirect);
+        if rate_credit.get_debt_count() > 0 || self.output.get_unpaid_bytes() > 0 {
+            // A slowed pipeline could outlast the drain, and its client would resend it.
+            let debt_count =
+                if worker.server.is_draining() { 0 } else { rate_credit.get_debt_count() };
+            let added_bytes = self.output.get_queue().get_length() - old_bytes;
+            self.output.retain_unpaid_replies(
+                debt_count.saturating_sub(replies.get_entry_count() as u64),
+                replies.get_first_sequence() - old_sequence,
+                added_bytes,
+            );
+        }
         if let Some(proxy) = proxy {
             has_progress |= proxy.forwarder.record_release(replies, worker);
             self.runner.whole_step_token.take_if(|_| has_progress || replies.is_empty());
@@ -339,11 +377,13 @@ impl<T: Transport> Connection<T> {
 
     #[inline]
     fn retain_probe_bytes(&mut self, old_output_bytes: usize) {
+        let has_new_replies = self.output.get_queue().get_length() > old_output_bytes;
+        // The socket can be empty for a moment, and the next replies may need a check first.
         let is_needed = self.may_have_waiting_write()
             && !self.session.is_closing
-            && self.reader.may_need_probe_bytes()
+            && (self.reader.may_need_probe_bytes(self.session.write_gate.needs_close_check())
+                || (!has_new_replies && self.output.get_probe_deadline().is_some()))
             && !is_bug_planted("no_probe_bytes");
-        let has_new_replies = self.output.get_queue().get_length() > old_output_bytes;
         let delayable_count = (is_needed && has_new_replies)
             .then(|| self.runner.count_delayable_replies(&self.session.replies));
         self.output.retain_probe_bytes(is_needed, delayable_count);

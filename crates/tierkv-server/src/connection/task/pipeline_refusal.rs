@@ -26,7 +26,7 @@ impl<T: Transport> Connection<T> {
     pub(super) fn may_be_deadlocked(&self) -> bool {
         self.pipeline_refusal.is_none()
             && self.session.write_gate.has_had_write()
-            && self.output.has_unsent_bytes()
+            && self.output.is_blocked()
             && !self.session.is_closing
             && !self.reader.is_end_of_input()
             && !self.reader.get_arrivals().is_socket_empty()

@@ -219,13 +219,13 @@ impl<T: Transport> Connection<T> {
         let has_partial_request =
             self.runner.get_stall() == Stall::Input && self.reader.get_length() > 0;
         if self.session.replies.is_empty() {
-            return has_partial_request || self.output.has_unsent_bytes();
+            return has_partial_request || self.output.is_blocked();
         }
         self.session
             .proxy
             .as_ref()
             .is_some_and(|proxy| proxy.forwarder.get_pipeline().is_credit_exhausted())
-            && self.output.has_unsent_bytes()
+            && self.output.is_blocked()
     }
 
     #[cold]

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use tierkv_commands::WriteKind;
 use tierkv_format::{Position, SLOT_COUNT};
+use tierkv_runtime::instrument::is_bug_planted;
 
+use super::Proxy;
 use super::split::Parts;
 use crate::connection::{
     AdmissionResult, Merge, Part, Rejection, RemoteWatch, Request, RequestBatch, WriteState,
@@ -69,8 +71,10 @@ impl Session {
 
     #[inline]
     fn may_run_in_place(&mut self, batch: &RequestBatch, slot: u16, access: Access) -> bool {
-        let pipeline = self.get_proxy().forwarder.get_pipeline();
-        pipeline.may_run_in_place(slot)
+        let Proxy { forwarder, is_contended, .. } = self.get_proxy();
+        let pipeline = forwarder.get_pipeline();
+        (!*is_contended || is_bug_planted("overtaken_write_blocks_backlog"))
+            && pipeline.may_run_in_place(slot)
             && !(access == Access::PlainRead
                 && pipeline.is_admission_late(batch.get_input_time(), batch.start_time))
     }

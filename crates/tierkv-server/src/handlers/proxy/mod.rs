@@ -39,6 +39,9 @@ pub(super) struct ProxyWatch {
 pub(crate) struct Proxy {
     pub forwarder: Forwarder,
     pub(super) watch: Option<ProxyWatch>,
+    /// Writes of a backlog wait for checks. No command then runs in place, where it would block those of
+    /// other slots, so that one check covers all overtaken writes (A9).
+    pub is_contended: bool,
 }
 
 impl Session {
@@ -47,7 +50,8 @@ impl Session {
         // Owners compare the low 32 bits, and number their direct clients from 1.
         let client_id = self.worker.server.env.next_u64() | 1 << 31;
         (self.write_gate.client_id, self.write_gate.is_routed) = (client_id, true);
-        self.proxy = Some(Box::new(Proxy { forwarder: Forwarder::new(client_id), watch: None }));
+        let forwarder = Forwarder::new(client_id);
+        self.proxy = Some(Box::new(Proxy { forwarder, watch: None, is_contended: false }));
         self.replies.redirect_filter.refuses_redirects = true;
         self.update_client_info(|info| info.is_proxied = true);
     }
