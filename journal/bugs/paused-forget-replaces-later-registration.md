@@ -15,10 +15,10 @@ An update took any damaged object for its own upload, however much later. Torn o
 
 ## Fix
 
-The command only puts the former record back, and searches the heads for an omitted process again before it writes (V6). A record that any update puts back no longer states that all unlisted processes have exited.
+A peer or tool puts the former record back only if it lists every process of that node that a head names (V7). Otherwise the registration counts as lost. A record that is put back no longer states that all unlisted processes have exited.
 
-`--exited` and `--former-processes` are statements of the operator. They must stay true until the command ends.
+A first attempt put the record back, and then searched the heads as `node forget` does. It passed its test but not the tester's case: that search excuses a process with the record's cache directory, which is right only for an earlier one.
 
 ## Cost
 
-One more upload and a read of every head after a torn upload.
+A read of every head after a torn upload. If a head stays unreadable, the registration stays lost.

@@ -129,7 +129,7 @@ async fn replace_deleted_registration(membership: &Membership, node_id: &str) {
         _ => Ok(registration.clone()),
     };
     if upgrade::is_own_cluster_stored(&node.engine).await == Some(true)
-        && let Err(error) = update_registration(&node.env, &node.store, node_id, None, decide).await
+        && let Err(error) = update_registration(&node.env, &node.store, node_id, decide).await
     {
         tracing::warn!(node_id, %error, "cannot replace a deleted registration");
     }

@@ -61,7 +61,7 @@ pub(super) async fn compute_exit_wait(
 }
 
 /// Fails if a head may name a process of `node_id` that `registration` omits.
-pub(super) async fn ensure_no_omitted_process(
+async fn ensure_no_omitted_process(
     store: &Store,
     cluster_record: &ClusterRecord,
     node_id: &str,

@@ -1,21 +1,14 @@
 //! `tierkv node forget`: an operator's changes to a registration.
 
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
-
 use tierkv_format::ClusterRecord;
 use tierkv_runtime::Env;
-use tierkv_runtime::instrument::is_bug_planted;
 use tierkv_store::Store;
 
-use super::exit_wait::{
-    ExitPolicy, compute_exit_wait, ensure_no_omitted_process, ensure_unanswered, wait_for_exit,
-};
+use super::exit_wait::{ExitPolicy, compute_exit_wait, ensure_unanswered, wait_for_exit};
 use super::member::{Member, NodeState};
 use super::registration::Registration;
 use super::registry::{
-    WRITE_ATTEMPT_LIMIT, clear_unusable_registration, create_transient_error,
-    create_unreadable_error, read_registration, update_registration, update_stored_registration,
+    clear_unusable_registration, create_unreadable_error, read_registration, update_registration,
 };
 use super::stop_check::{ensure_no_ping_reply, ensure_nodes_stopped, list_serving_processes};
 use crate::config::validate_name;
@@ -158,24 +151,11 @@ async fn update_stopped_node(
             wait_for_exit(store, node_id, checked, duration).await?;
         }
     }
-    let needs_proof =
-        matches!(policy, ExitPolicy::Wait(_)) && !is_bug_planted("forget_replaces_later_damage");
-    for _ in 0..WRITE_ATTEMPT_LIMIT {
-        // The damage after an upload may be that of a later process's registration. So the record is only
-        // put back, and the heads then show whether such a process has served.
-        let is_restored = AtomicBool::new(false);
-        let decide = |registration: &Registration, stored: &Registration| {
-            ensure_unanswered(node_id, checked, registration)?;
-            is_restored.fetch_or(needs_proof && *stored == Registration::Damaged, Relaxed);
-            if is_restored.load(Relaxed) { Ok(registration.clone()) } else { change(registration) }
-        };
-        let stored = update_stored_registration(env, store, node_id, None, decide).await?.content;
-        if !is_restored.into_inner() {
-            return Ok(stored.get_member().expect("`change` returns a member").state);
-        }
-        ensure_no_omitted_process(store, cluster_record, node_id, &stored).await?;
-    }
-    Err(create_transient_error(node_id, format!("{WRITE_ATTEMPT_LIMIT} uploads were damaged")))
+    let decide = |registration: &Registration| {
+        ensure_unanswered(node_id, checked, registration).and_then(|()| change(registration))
+    };
+    let stored = update_registration(env, store, node_id, decide).await?;
+    Ok(stored.content.get_member().expect("`change` returns a member").state)
 }
 
 async fn update_intact_node(
@@ -193,7 +173,7 @@ async fn update_intact_node(
         Registration::Missing => Err(ClusterError::UnknownNode(node_id.into())),
         Registration::Damaged | Registration::Unreadable => Err(create_unreadable_error(node_id)),
     };
-    update_registration(env, store, node_id, None, decide).await.map(drop)
+    update_registration(env, store, node_id, decide).await.map(drop)
 }
 
 fn set_state(env: &Env, member: &mut Member, state: NodeState) {

@@ -11,8 +11,8 @@ use super::lost_registry::{DirectoryHistory, detect_unregistered_caches};
 use super::member::{Member, NodeState};
 use super::registration::Registration;
 use super::registry::{
-    StoredRegistration, create_transient_error, create_unreadable_error, read_registration,
-    update_registration,
+    StoredRegistration, Writer, create_transient_error, create_unreadable_error, read_registration,
+    update_stored_registration,
 };
 use super::stop_check::ensure_no_ping_reply;
 use crate::config::ClusterConfig;
@@ -119,7 +119,11 @@ pub(crate) async fn register_process(
         _ => Ok(create_successor(registration)),
     };
     let start_time = env.get_boot_instant();
-    let stored = update_registration(env, store, node_id, None, decide).await?;
+    let stored =
+        update_stored_registration(env, store, node_id, Writer::Node(None), |current, _| {
+            decide(current)
+        })
+        .await?;
     let member = stored.content.get_member().expect("`decide` returns a member").clone();
     Ok(NewRegistration {
         member,

@@ -99,7 +99,7 @@ pub(super) async fn replace_lost_registration(
         }
         _ => Ok(registration.clone()),
     };
-    let stored = match update_registration(env, store, node_id, None, decide).await {
+    let stored = match update_registration(env, store, node_id, decide).await {
         // Erasure waits for an unusable registration too.
         Err(ClusterError::Registration { .. }) => return Ok(Registration::Damaged),
         result => result?,

@@ -40,7 +40,7 @@ pub(super) async fn write_challenge(
         Registration::Unreadable => Err(create_unreadable_error(node_id)),
         _ => Ok(add_challenge(registration, challenge)),
     };
-    Ok(update_registration(env, store, node_id, None, decide).await?.content)
+    Ok(update_registration(env, store, node_id, decide).await?.content)
 }
 
 /// Returns whether `member` counts in the majorities of P3. A failed one does, or every minority

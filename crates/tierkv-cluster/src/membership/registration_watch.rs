@@ -196,7 +196,13 @@ async fn rewrite_registration(
         let decide = move |current: &Registration, stored: &Registration| {
             decide(current, stored, may_create)
         };
-        registry::update_stored_registration(&node.env, &node.store, node_id, etag.clone(), decide)
+        registry::update_stored_registration(
+            &node.env,
+            &node.store,
+            node_id,
+            registry::Writer::Node(etag.clone()),
+            decide,
+        )
     };
     let start_time = node.env.get_boot_instant();
     let stored = match update(false).await {

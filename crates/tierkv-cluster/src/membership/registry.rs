@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use tierkv_engine::read_cluster_record;
 use tierkv_format::envelope::Envelope;
 use tierkv_runtime::Env;
 use tierkv_runtime::instrument::is_bug_planted;
@@ -11,12 +12,15 @@ use tierkv_store::{
 };
 use tokio::time::sleep;
 
+use super::exit_wait::list_named_processes;
+use super::lost_registry::map_heads;
+use super::other_bucket::names_process;
 use super::registration::Registration;
 use crate::config::validate_name;
 use crate::error::ClusterError;
 
 pub(super) const PREFIX: &str = "nodes/";
-pub(super) const WRITE_ATTEMPT_LIMIT: u32 = 12;
+const WRITE_ATTEMPT_LIMIT: u32 = 12;
 pub(super) const READ_CONCURRENCY: usize = 32;
 
 #[derive(Clone)]
@@ -76,16 +80,37 @@ pub(super) fn create_unreadable_error(node_id: &str) -> ClusterError {
     )
 }
 
-/// Replaces a registration with the result of `decide`. `own_etag` is the ETag of an object that the
-/// caller knows to be its own, and may therefore replace without reading it.
+pub(super) enum Writer {
+    /// A process of that node, with the ETag of an object that it knows to be its own, and may
+    /// therefore replace without reading it.
+    Node(Option<ETag>),
+    /// A peer or a tool.
+    Other,
+}
+
+/// Replaces the registration of another process with the result of `decide`.
 pub(super) async fn update_registration(
     env: &Env,
     store: &Store,
     node_id: &str,
-    own_etag: Option<ETag>,
     decide: impl Fn(&Registration) -> Result<Registration, ClusterError>,
 ) -> Result<StoredRegistration, ClusterError> {
-    update_stored_registration(env, store, node_id, own_etag, |current, _| decide(current)).await
+    update_stored_registration(env, store, node_id, Writer::Other, |current, _| decide(current))
+        .await
+}
+
+/// Returns whether a head names a process of `node_id` that `registration` does not.
+async fn has_unlisted_process(
+    store: &Store,
+    node_id: &str,
+    registration: &Registration,
+) -> Result<bool, ClusterError> {
+    let heads = map_heads(store, &read_cluster_record(store).await?, list_named_processes).await?;
+    let heads: Vec<_> = (heads.into_iter().collect::<Option<_>>())
+        .ok_or_else(|| create_transient_error(node_id, "it is damaged, and so is a manifest"))?;
+    Ok((heads.iter().flatten()).any(|process| {
+        process.node_id == node_id && !names_process(registration, process.process_id)
+    }))
 }
 
 /// Like [`update_registration`]. The second argument of `decide` is what the store holds, which
@@ -94,9 +119,13 @@ pub(super) async fn update_stored_registration(
     env: &Env,
     store: &Store,
     node_id: &str,
-    mut own_etag: Option<ETag>,
+    writer: Writer,
     decide: impl Fn(&Registration, &Registration) -> Result<Registration, ClusterError>,
 ) -> Result<StoredRegistration, ClusterError> {
+    let (mut own_etag, is_other_writer) = match writer {
+        Writer::Node(etag) => (etag, false),
+        Writer::Other => (None, !is_bug_planted("update_replaces_later_damage")),
+    };
     let mut uploads = Vec::new();
     let mut replaced_content = Registration::Damaged;
     let mut last_error = None;
@@ -112,6 +141,20 @@ pub(super) async fn update_stored_registration(
         };
         if stored.content.get_member().is_some() && uploads.contains(&stored.content) {
             return Ok(stored);
+        }
+        if is_other_writer
+            && stored.content == Registration::Damaged
+            && replaced_content.get_member().is_some()
+        {
+            // The damage may be that of a later process's record, however soon it follows an own upload.
+            match has_unlisted_process(store, node_id, &replaced_content).await {
+                Ok(false) => {}
+                Ok(true) => replaced_content = Registration::Damaged,
+                Err(error) => {
+                    last_error = Some(error);
+                    continue;
+                }
+            }
         }
         let current = match &stored.content {
             Registration::Damaged => replaced_content.clone(),

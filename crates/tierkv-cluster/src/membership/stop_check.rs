@@ -99,7 +99,7 @@ pub(super) async fn ensure_nodes_stopped(
         }
         let (start_time, challenge) = (Instant::now(), env.next_u64().max(1));
         let decide = |registration: &Registration| Ok(add_challenge(registration, challenge));
-        let stored = update_registration(env, store, &node_id, None, decide).await?;
+        let stored = update_registration(env, store, &node_id, decide).await?;
         Ok::<_, ClusterError>((node_id, stored.content, start_time.elapsed()))
     };
     let mut challenges = stream::iter(node_ids).map(challenge_node).buffered(READ_CONCURRENCY);

@@ -303,7 +303,7 @@ async fn forget_refuses_an_omitted_process_that_only_a_term_names() {
 
 #[tokio::test(start_paused = true)]
 async fn forget_does_not_take_a_later_damaged_registration_for_its_own_upload() {
-    check_refusal("forget_replaces_later_damage", async || {
+    check_refusal("update_replaces_later_damage", async || {
         let (cluster, _) = start_with_short_limit(1).await;
         cluster.shut_down_node(0).await;
         cluster.backend.set_faults([
@@ -313,14 +313,18 @@ async fn forget_does_not_take_a_later_damaged_registration_for_its_own_upload() 
         while cluster.backend.get_statistics().get_fault_count("torn_write") == 0 {
             timeout(Duration::from_millis(1), &mut forget).await.unwrap_err();
         }
-        // The command is paused while another machine serves as this node.
+        // The command is paused while the node serves again, from the same cache directory.
         sleep(SECOND).await;
         cluster.backend.clear_faults();
-        replace_machines(&cluster, 1).await;
+        cluster.start_node(0).await;
         cluster.execute_everywhere(0, Request::Increment, Some(2)).await;
-        cluster.destroy_machine(0);
+        isolate_nodes(&cluster, 1);
         cluster.backend.write_object("nodes/node0", "torn");
-        forget.await
+        // The command may only ask for its repeat, which must be refused too.
+        match forget.await {
+            Err(_) => cluster.forget_with_policy(0, WAIT).await,
+            result => result,
+        }
     })
     .await;
 }
