@@ -216,8 +216,12 @@ impl NamespacePlan {
     fn find_complete_until_ms(&self, options: &RepairOptions) -> Option<u64> {
         let base =
             self.base.as_ref().filter(|_| self.streams.is_ahead || options.accepts_rollback)?;
-        let clock_ms =
-            if self.streams.is_ahead { self.streams.complete_until_ms } else { base.clock_ms };
+        // The copy of its stream can be older or newer than that of the manifest.
+        let clock_ms = match self.streams.open_stream {
+            Some(_) if self.streams.is_ahead => self.streams.complete_until_ms,
+            Some(_) => self.streams.complete_until_ms.min(base.clock_ms),
+            None => base.clock_ms,
+        };
         let time_ms = clock_ms.saturating_sub(self.clock_lead_ms.unwrap_or(MAX_CLOCK_LEAD_MS));
         let earlier = base.accepted_rollback.filter(|earlier| earlier.epoch == base.epoch);
         Some(earlier.map_or(time_ms, |earlier| time_ms.min(earlier.complete_until_ms)))

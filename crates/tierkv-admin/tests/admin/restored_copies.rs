@@ -116,6 +116,27 @@ async fn plan_names_a_time_before_every_lost_batch() {
 
 /// A rollback guard refuses a copy only while its commit sequence is below the remembered one.
 #[tokio::test(start_paused = true)]
+async fn accepted_rollback_names_a_time_before_an_older_stream() {
+    let (mut bucket, mut values) = (Bucket::create().await, vec![None; KEY_COUNT]);
+    let owner = bucket.write_to_stream(5, &mut values).await;
+    let (mut streams, stream_ms) = (bucket.take_snapshot(), owner.namespace.get_time_ms());
+    streams.retain(|key, _| key.starts_with('w'));
+    tokio::time::sleep(Duration::from_secs(30)).await;
+    owner.namespace.flush_memtable().await.unwrap();
+    owner.write_round(5, &mut values).await;
+    let mut copy = bucket.take_snapshot();
+    copy.retain(|key, _| !key.starts_with('w'));
+    copy.extend(streams);
+
+    let bucket = Bucket::restore(&copy, 1);
+    tokio::time::sleep(Duration::from_secs(60)).await;
+    let plan = accept_rollback(&bucket).await;
+    let (_, rest) = plan.split_once("repeat the deletes made since ").expect(&plan);
+    let time = humantime::parse_rfc3339(rest.split(',').next().unwrap()).unwrap();
+    assert!(time <= UNIX_EPOCH + Duration::from_millis(stream_ms), "{plan}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn plain_repair_counts_only_the_swap_of_a_lost_manifest() {
     for lost_swap_count in [0, 1] {
         let (bucket, values, head, _) = create_crashed_bucket(1).await;

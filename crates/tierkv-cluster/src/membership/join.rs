@@ -125,11 +125,14 @@ pub(crate) async fn register_process(
         })
         .await?;
     let member = stored.content.get_member().expect("`decide` returns a member").clone();
+    // The first read can have got a wrong 404.
+    let has_predecessor = matches!(&stored.content, Registration::Intact(member, details)
+        if !details.predecessors.is_empty() || member.has_abandoned_cache);
     Ok(NewRegistration {
         member,
         stored,
         start_time,
         is_after_crash: previous.get_member().is_some_and(|member| !member.is_terminated()),
-        is_restart: previous != Registration::Missing || has_unregistered_cache,
+        is_restart: previous != Registration::Missing || has_predecessor || has_unregistered_cache,
     })
 }

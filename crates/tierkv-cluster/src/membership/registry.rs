@@ -105,7 +105,9 @@ async fn has_unlisted_process(
     node_id: &str,
     registration: &Registration,
 ) -> Result<bool, ClusterError> {
-    let heads = map_heads(store, &read_cluster_record(store).await?, list_named_processes).await?;
+    let record = (read_cluster_record(store).await)
+        .map_err(|error| create_transient_error(node_id, error.to_string()))?;
+    let heads = map_heads(store, &record, list_named_processes).await?;
     let heads: Vec<_> = (heads.into_iter().collect::<Option<_>>())
         .ok_or_else(|| create_transient_error(node_id, "it is damaged, and so is a manifest"))?;
     Ok((heads.iter().flatten()).any(|process| {

@@ -1,7 +1,9 @@
 //! Purging other nodes' caches, and the rollback guard.
 
+use std::time::Duration;
+
 use tierkv_cluster::{ClusterConfig, forget_former_caches};
-use tierkv_store::{MAX_REQUEST_LIFETIME, Object};
+use tierkv_store::{Fault, FaultRule, MAX_REQUEST_LIFETIME, Method, Object};
 use tokio::time::sleep;
 
 use crate::client::{Reply, Request};
@@ -284,6 +286,56 @@ async fn erasure_with_a_short_deadline_waits_for_uploads_only_after_a_process_ha
         assert!(!get_namespace().is_erased(receipt_ms), "event: {event}");
         sleep(60 * SECOND).await;
         assert!(get_namespace().is_erased(receipt_ms), "event: {event}");
+    }
+}
+
+/// Returns how long the erasure of a restarted node takes. With `jump_delay`, its monotonic clock then
+/// jumps by 400 s. The test's own clock is that one, so the other clocks step back instead.
+async fn measure_erasure_time(
+    erasure_deadline: Duration,
+    late_upload_window: Duration,
+    jump_delay: Option<Duration>,
+) -> Duration {
+    const JUMP: Duration = Duration::from_secs(400);
+    let mut cluster = TestCluster::create(1, 1).await;
+    cluster.engine_config.default_settings.erasure_deadline = erasure_deadline;
+    cluster.engine_config.late_upload_window = late_upload_window;
+    cluster.start_nodes([0]).await;
+    cluster.kill_node(0);
+    if jump_delay.is_none() {
+        cluster.remove_disk(0);
+        let rule = FaultRule::new(Fault::NotFound).with_method(Method::Get).with_key("nodes/");
+        cluster.backend.set_faults([rule.with_count(4)]);
+    }
+    cluster.start_nodes([0]).await;
+    let (node, mut start_time) = (cluster.get_node(0), tokio::time::Instant::now());
+    let namespace = node.cluster.list_owned_namespaces().remove(0);
+    let receipt_ms = namespace.get_time_ms();
+    if let Some(delay) = jump_delay {
+        sleep(delay).await;
+        let offset_ms = -(JUMP.as_millis() as i64);
+        node.process.clock_offset_ms.store(offset_ms, std::sync::atomic::Ordering::Relaxed);
+        cluster.backend.set_clock_offset_ms(offset_ms);
+        tokio::time::advance(JUMP).await;
+        start_time += JUMP;
+    }
+    while !namespace.is_erased(receipt_ms) {
+        assert!(start_time.elapsed() < 4 * erasure_deadline.max(late_upload_window));
+        sleep(SECOND).await;
+    }
+    start_time.elapsed()
+}
+
+#[tokio::test(start_paused = true)]
+async fn wait_for_uploads_outlasts_a_monotonic_jump_and_a_wrong_404() {
+    let (deadline, window) = (40 * SECOND, 200 * SECOND);
+    for jump_delay in [None, Some(5 * SECOND)] {
+        let duration = measure_erasure_time(deadline, window, jump_delay).await;
+        assert!(duration >= window - SECOND, "{duration:?} with {jump_delay:?}");
+    }
+    if cfg!(debug_assertions) {
+        tierkv_runtime::instrument::plant_bug(Some("erasure_trusts_monotonic_clock"));
+        assert!(measure_erasure_time(deadline, window, Some(5 * SECOND)).await < window / 2);
     }
 }
 

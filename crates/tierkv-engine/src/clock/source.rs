@@ -1,7 +1,7 @@
 //! A node's one source of validated time. It gives the clocks' readings to the [`Validator`].
 
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
@@ -50,6 +50,8 @@ pub struct TimeSource {
     origin: Instant,
     suspensions: SuspensionMeter,
     validated_at_ms: AtomicU64,
+    /// The first undisputed time.
+    first_time_ms: OnceLock<u64>,
     /// The validated time minus the time since `origin`, modulo 2^64.
     offset_ms: AtomicU64,
     /// The same for the wall clock at the last update.
@@ -71,6 +73,7 @@ impl TimeSource {
             origin,
             suspensions: SuspensionMeter::new(env),
             validated_at_ms: DISPUTED.into(),
+            first_time_ms: OnceLock::new(),
             offset_ms: 0.into(),
             wall_offset_ms: env.get_unix_ms().into(),
             store_offset_ms: 0.into(),
@@ -120,6 +123,12 @@ impl TimeSource {
             return TimeBounds::from_time(offset_ms.wrapping_add(elapsed_ms));
         }
         self.get_disputed_time()
+    }
+
+    /// Returns a lower bound of this process's age, which a jump of its monotonic clock does not raise.
+    pub(crate) fn get_validated_uptime(&self) -> Duration {
+        let now_ms = self.get_time().now_ms;
+        Duration::from_millis(now_ms.saturating_sub(*self.first_time_ms.get().unwrap_or(&now_ms)))
     }
 
     #[cold]
@@ -276,6 +285,7 @@ impl TimeSource {
         if time.is_disputed() {
             self.validated_at_ms.store(DISPUTED, Ordering::Release);
         } else {
+            self.first_time_ms.get_or_init(|| time.now_ms);
             self.offset_ms.store(time.now_ms.wrapping_sub(elapsed_ms), Ordering::Relaxed);
             self.validated_at_ms.store(elapsed_ms, Ordering::Release);
         }

@@ -67,11 +67,37 @@ impl Engine {
         if is_needed { window } else { Duration::ZERO }
     }
 
+    /// A jump of either the monotonic clock or the validated time does not raise the result.
+    fn measure_uptime(&self) -> Duration {
+        match is_bug_planted("erasure_trusts_monotonic_clock") {
+            true => self.start_time.elapsed(),
+            false => self.start_time.elapsed().min(self.time_source.get_validated_uptime()),
+        }
+    }
+
+    /// Returns once the validated time confirms the waits since `start_time`, when it was `start_ms`.
+    async fn confirm_elapsed_time(&self, start_time: tokio::time::Instant, start_ms: u64) {
+        let elapsed = start_time.elapsed();
+        while !is_bug_planted("erasure_trusts_monotonic_clock") {
+            // No wait is longer than this, however far the monotonic clock has jumped.
+            let max_wait =
+                self.get_settings().erasure_deadline + 2 * self.config.late_upload_window;
+            let confirmed_ms = self.time_source.get_time().now_ms.saturating_sub(start_ms);
+            let remaining =
+                elapsed.min(max_wait).saturating_sub(Duration::from_millis(confirmed_ms));
+            if remaining.as_millis() == 0 {
+                return;
+            }
+            tokio::time::sleep(remaining.min(self.get_settings().get_erasure_check_interval()))
+                .await;
+        }
+    }
+
     /// Makes sure that no abandoned upload of this process or its predecessor creates a deleted object
     /// of `namespace` after erasure's wait for late uploads.
     pub async fn fence_late_uploads(&self, namespace: NamespaceId) -> Result<(), EngineError> {
         if !self.is_first_process.load(Ordering::SeqCst)
-            && self.start_time.elapsed() < self.get_ended_process_delay()
+            && self.measure_uptime() < self.get_ended_process_delay()
         {
             return Err(EngineError::Timeout("the wait for the uploads of an earlier process"));
         } else if self.get_settings().get_max_upload_delay() >= MAX_REQUEST_LIFETIME
@@ -202,12 +228,14 @@ impl Namespace {
                 {
                     self.wait_for_journal_uploads().await;
                     let start_time = tokio::time::Instant::now();
+                    let start_ms = self.engine.time_source.get_time().now_ms;
                     // Every former owner is fenced now, because it has purged its caches. An upload
                     // that it had already sent can still apply.
                     self.engine
                         .sleep_by_settings(ClusterSettings::get_erasure_confirmation_delay)
                         .await;
                     self.wait_for_tool_uploads(start_time).await;
+                    self.engine.confirm_elapsed_time(start_time, start_ms).await;
                     self.delete_unnamed_objects(&streams).await;
                     self.wait_for_backup_erasure(confirmed_ms).await;
                     record_probe("engine.erasure_completed");
