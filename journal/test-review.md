@@ -161,7 +161,7 @@ only other tests cover an `HDEL` that is not written again, and the test of the 
 
 ## Restorations after 0.3.0
 
-An independent model reviewer listed the fault tests that had been weakened up to 0.3.0. Each was run again with its earlier limits.
+An independent model reviewer listed the fault tests that had been weakened up to 0.3.0. Each was run again with its earlier limits. Another one read the results, and judged them as strict unless stated.
 
 | ID | Test | Result |
 |---|---|---|
@@ -175,7 +175,7 @@ An independent model reviewer listed the fault tests that had been weakened up t
 | N59 | With erase blocks, "already ran" counted as refused | Restored: the request must have applied, unless its key was blocked at that point of the history |
 | N59 | With erase blocks, no `CORRUPT` key was erased and read again | Restored |
 | N59 | The simulation never had the default settings | Added: `seeds_pass_with_every_feature_and_default_settings` |
-| N60 | A burst of 1,000 disk reads must not be submitted by the event loop | The test was wrong for [the present design](ssd-fetch-latency.md), in which the loop submits while the device completes reads: it passed 712 of them. The replacement sends the same burst to a device that hangs, and allows 32 |
+| N60 | A burst of 1,000 disk reads must not be submitted by the event loop | The test was wrong for [the present design](ssd-fetch-latency.md), in which the loop submits while the device completes reads: it passed 712 of them. The replacement sends the same burst to a mock device that hangs, and allows 32. An independent model reviewer judged it **still weaker** |
 | N61 | Planted bugs that need other settings | Unchanged. Each scenario also runs with the defaults, in which a second rule hides the planted bug |
 | N62 | 200 hedged fetches instead of 300 | Restored, with the added writes |
 | N62 | A claim that loses to a swap in flight is repeated | Unchanged. The engine's harness has no ownership loop, which does the same in a node |
