@@ -17,6 +17,8 @@ The digest of a script's request included the user's rights, so that other users
 
 Only four bytes of the digest depend on the rights. A repeat that differs only there gets `APPLIED`, and the errors of any failed command. Nodes accept both forms, and store the new one after `tierkv upgrade` (feature `SeparateRights`), because 0.3.0 cannot match it.
 
+The first version also answered `APPLIED` for a transaction that its watch had aborted (0.3/script-check-1). That repeat now gets nil.
+
 ## Cost
 
 A script of a user with limited rights is digested twice. A record from before the upgrade with limited rights still matches only those rights.

@@ -279,6 +279,19 @@ async fn write_only_user_cannot_turn_a_string_into_a_hyperloglog() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn repeat_with_other_rights_shows_that_a_watch_failed() {
+    let [node] = create_deployment().start_nodes().await;
+    let transaction = ["MULTI", "ONCE a:k id", &wrap_in_script("a:k", "INCR a:k"), "EXEC"];
+    let mut client = connect_as(&node, Port::Proxy, "a").await;
+    let mut root = connect_as(&node, Port::Proxy, "root").await;
+    client.call("WATCH a:k").await;
+    root.call("SET a:k 1").await;
+    let reply = client.run_pipeline(&transaction).await.pop().unwrap();
+    assert!(reply.contains("null"), "{reply}");
+    assert_eq!(root.run_pipeline(&transaction).await.pop().unwrap(), reply);
+}
+
+#[tokio::test(start_paused = true)]
 async fn repeat_with_other_rights_shows_each_failure_and_no_value() {
     let [node] = create_deployment().start_nodes().await;
     let first = "EVAL return{7,{7,7},redis.call('INCRBY','a:{t}',7)} 1 a:{t}";

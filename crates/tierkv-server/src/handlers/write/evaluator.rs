@@ -16,8 +16,7 @@ use tierkv_lua::Outcome;
 use tierkv_runtime::instrument::record_probe;
 use tierkv_runtime::{MemoryPool, Reservation};
 
-pub(super) use self::recorded_reply::redact_values;
-use self::recorded_reply::{ReplyContent, ReplyParts, redact_reply};
+use self::recorded_reply::{ReplyContent, ReplyParts, redact_reply, redact_values};
 use super::keyspace::TransactionKeyspace;
 use super::script_runner::{EarlierRuns, ScriptRunner};
 use crate::failure::Failure;
@@ -147,6 +146,19 @@ impl PendingReply {
             && self.erasure.as_ref().is_none_or(|erasure| erasure.lock().event.is_none())
     }
 
+    /// Removes the values from the recorded reply of a user with other rights.
+    pub fn apply_rights(&self, mut outcome: tierkv_engine::Outcome) -> tierkv_engine::Outcome {
+        if outcome.has_other_rights && !self.is_aborted(&outcome.reply) {
+            outcome.reply = redact_values(&outcome.reply);
+        }
+        outcome
+    }
+
+    /// Returns whether the recorded `reply` is that of a transaction whose watch failed.
+    fn is_aborted(&self, reply: &[u8]) -> bool {
+        self.is_transaction && reply == b"_\r\n"
+    }
+
     /// Releases the reservation, and returns the engine's `reply` in the connection's protocol.
     pub fn finish_reply(self, reply: Vec<u8>) -> Vec<u8> {
         self.erasure.iter().for_each(|erasure| erasure.lock().finish_event(OK_OUTCOME));
@@ -155,7 +167,7 @@ impl PendingReply {
         }
         let mut converted = Vec::with_capacity(reply.len());
         let mut writer = ReplyWriter::new(&mut converted, self.protocol);
-        if self.is_transaction && reply == b"_\r\n" {
+        if self.is_aborted(&reply) {
             writer.write_null_array();
         } else {
             writer.write_stored(&reply);

@@ -9,7 +9,7 @@ use tierkv_engine::{Admission, Evaluated, Outcome, Ticket, WriteError};
 use tierkv_format::Position;
 use tokio::time::{Instant, timeout_at};
 
-use super::evaluator::{PendingReply, redact_values};
+use super::evaluator::PendingReply;
 use super::script::{Script, Submission};
 use crate::connection::{
     Commit, Cost, OperationResult, ReleaseCondition, RemainingOperation, ReplyQueue, RequestBatch,
@@ -164,6 +164,7 @@ impl Submitter<'_> {
                 Some(result) => result,
                 None => wait_for_ticket(ticket, deadline, is_write).await?,
             };
+            let result = result.map(|outcome| pending_reply.apply_rights(outcome));
             let reply = finish_write(&worker, &guard, result, deadline).await?;
             let reply = pending_reply.finish_reply(reply);
             Ok(if needs_once_element { add_once_element(&reply) } else { reply })
@@ -191,7 +192,6 @@ async fn finish_write(
     deadline: Instant,
 ) -> OperationResult {
     match result {
-        Ok(Outcome { reply, has_other_rights: true, .. }) => Ok(redact_values(&reply)),
         Ok(Outcome { reply, confirmation: None, .. }) => Ok(reply),
         Ok(Outcome { reply, confirmation: Some(required_clock_ms), .. }) => {
             let deadline = deadline + worker.server.config.hold_timeout.get();

@@ -56,7 +56,7 @@ pub(super) fn redact_reply(reply: &[u8], mut parts: ReplyParts) -> Option<Vec<u8
 }
 
 /// Returns a recorded `reply` with only its errors, for a user whose rights differ from the first one's.
-pub(crate) fn redact_values(reply: &[u8]) -> Vec<u8> {
+pub(super) fn redact_values(reply: &[u8]) -> Vec<u8> {
     // A script's own array holds no error, or it would not have been recorded.
     let starts = list_element_offsets(reply).unwrap_or_default();
     let get_content = |start: usize| match reply.get(start) {
