@@ -40,7 +40,7 @@ impl Job {
         protocol: Protocol,
         script: Script,
     ) -> Self {
-        let earlier_runs = EarlierRuns::default();
+        let earlier_runs = EarlierRuns::for_published_state();
         Self { server, namespace, protocol, script, earlier_runs, is_long: false }
     }
 

@@ -18,10 +18,12 @@ use crate::handlers::read_script::PublishedRows;
 use crate::scripts::Scripts;
 use crate::security::{AuditEvent, Denial, KeyDigest, KeyRights, list_erased_keys};
 
-/// A request runs once more for each undeclared key outside RAM on which further ones depend. The later
-/// requests of its slot wait meanwhile, so it is refused after both this many runs and [`MAX_RERUN_TIME`].
+/// A request runs once more for each undeclared key outside RAM on which further ones depend. It is
+/// refused after both this many runs and its time limit.
 const MIN_RUN_COUNT_LIMIT: u32 = 32;
-const MAX_RERUN_TIME: Duration = Duration::from_millis(1500);
+/// In the write queue, the later requests of its slot wait meanwhile.
+const MAX_QUEUED_RERUN_TIME: Duration = Duration::from_millis(500);
+const MAX_PUBLISHED_RERUN_TIME: Duration = Duration::from_millis(1500);
 const SLOW_LOADS_ERROR: &str = "the keys that the script does not declare were not loaded in time";
 const MAX_TOTAL_STEP_COUNT: u64 = 2 * MAX_STEP_COUNT;
 /// The limit on the undeclared keys of one request, each of which also counts the memory of its load.
@@ -69,6 +71,8 @@ impl Choices {
 /// What the discarded runs of one request have used.
 #[derive(Default)]
 pub(crate) struct EarlierRuns {
+    /// The runs use the published state, whose loads fill the row cache.
+    is_published: bool,
     run_count: u32,
     second_run_time: Option<Instant>,
     choices: Option<Choices>,
@@ -76,6 +80,12 @@ pub(crate) struct EarlierRuns {
     undeclared_bytes: usize,
     has_logged_refusal: bool,
     pub has_undeclared_key: bool,
+}
+
+impl EarlierRuns {
+    pub fn for_published_state() -> Self {
+        Self { is_published: true, ..Self::default() }
+    }
 }
 
 /// Runs the scripts of one run of a request, which share their limits.
@@ -107,14 +117,20 @@ impl<'a> ScriptRunner<'a> {
     pub fn start_run(scripts: &'a Scripts, earlier: &mut EarlierRuns) -> Result<Self, WriteError> {
         let EarlierRuns { run_count, step_count, undeclared_bytes, has_logged_refusal, .. } =
             *earlier;
+        let max_time =
+            if earlier.is_published { MAX_PUBLISHED_RERUN_TIME } else { MAX_QUEUED_RERUN_TIME };
         if step_count > MAX_TOTAL_STEP_COUNT || undeclared_bytes > MAX_UNDECLARED_BYTES {
             return Err(WriteError::TooLarge(UNDECLARED_KEYS_ERROR));
         } else if run_count > 0
-            && earlier.second_run_time.get_or_insert_with(Instant::now).elapsed() > MAX_RERUN_TIME
+            && earlier.second_run_time.get_or_insert_with(Instant::now).elapsed() > max_time
             && run_count >= MIN_RUN_COUNT_LIMIT
         {
-            // A repeat finds the loaded keys in a cache.
-            return Err(WriteError::Read(TreeError::Unavailable(SLOW_LOADS_ERROR.into()).into()));
+            return Err(match earlier.is_published {
+                // A repeat finds the loaded keys in RAM.
+                true => WriteError::Read(TreeError::Unavailable(SLOW_LOADS_ERROR.into()).into()),
+                // Each repeat would start from nothing, and delay the slot again.
+                false => WriteError::TooLarge(UNDECLARED_KEYS_ERROR),
+            });
         }
         let choices =
             Choices { seed_count: 0, time_count: 0, ..earlier.choices.take().unwrap_or_default() };
