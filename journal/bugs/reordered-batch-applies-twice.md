@@ -16,6 +16,7 @@ The ID of each write is derived from its index. Records belong to a slot, so the
 ## Fix
 
 A batch first commits one request without an effect, whose arguments hold a digest of the order of its keys. Its slot is that of the shortest key, so a repeat in another order finds its record, and is refused like any ID with other arguments.
+The first version exceeded the length of a key if the shortest one had over 32,750 bytes (0.3/script-check-2).
 
 Deriving each ID from its key was tried first, and undone (0.3/core-check-4): a consumer that replayed a batch after the upgrade of its package applied it twice. `test_the_ids_of_a_batch_equal_those_of_release_0_3_0` pins the IDs.
 

@@ -144,7 +144,10 @@ def test_the_ids_of_a_batch_equal_those_of_release_0_3_0(url: str) -> None:
         assert client.execute_batch(commands, request_id=batch_id) == [1, 1]
 
 
-@pytest.mark.parametrize("prefix", ["reordered:", "{reordered}", "{}", "{", "}", "\x00"])
+@pytest.mark.parametrize(
+    "prefix",
+    ["reordered:", "{reordered}", "{}", "{", "}", "\x00", pytest.param("k" * 65_534, id="long")],
+)
 def test_the_repeat_of_a_batch_in_another_order_changes_nothing(url: str, prefix: str) -> None:
     keys = [f"{prefix}{index}" for index in range(10)]
     commands: list[tierkv.Command] = [("INCR", key) for key in keys]

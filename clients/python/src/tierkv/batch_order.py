@@ -8,6 +8,9 @@ from redis.crc import key_slot
 
 from tierkv.node_pipelines import Request
 
+# Leaves room for the digest in a key of any length.
+_MAX_PREFIX_BYTES = 1024
+
 
 def create_order_requests(keys: Sequence[bytes], request_id: str) -> Iterator[Request]:
     """Yield equivalent requests, one for each of `keys`, in an order that ignores that of `keys`.
@@ -24,8 +27,8 @@ def create_order_requests(keys: Sequence[bytes], request_id: str) -> Iterator[Re
 
 
 def _extend_key(key: bytes, digest: bytes) -> bytes:
-    """Return a key with `digest` that has the slot and every prefix right of `key`."""
-    slot = key_slot(key)
+    """Return a key with `digest` that has the slot and the start of `key`."""
+    slot, key = key_slot(key), key[:_MAX_PREFIX_BYTES]
     tagged_key = b"%s{%s}%s" % (key, key, digest)
     if b"}" not in key and b"{" not in key and key_slot(tagged_key) == slot:
         return tagged_key
