@@ -10,6 +10,7 @@ pub mod collection;
 pub mod dropped_prefix;
 pub mod edit;
 pub mod element;
+pub mod ended_data;
 pub mod envelope;
 pub mod erase_index;
 pub mod error;

@@ -82,7 +82,7 @@ pub struct ImportOptions {
     /// deleted keys may return
     #[arg(long)]
     pub(super) accept_lost_deletes: bool,
-    /// Import rows that a later FLUSHALL or `tierkv drop` removed. Keys and fields that were deleted otherwise stay deleted
+    /// Import rows that a later FLUSHALL or `tierkv drop` removed, and the trimmed or expired data of the cluster's own export. Keys and fields that were deleted otherwise stay deleted
     #[arg(long)]
     pub(super) undo_flushall: bool,
     /// Import the rows of keys that ERASE has removed, which undoes their erasure [default: drop them,

@@ -6,6 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tierkv_format::collection::{CollectionView, Entry};
+use tierkv_format::element::Element;
+use tierkv_format::ended_data::{EndedData, ExportedRow};
 use tierkv_format::hash::{HashEditor, HashEntry, HashView};
 use tierkv_format::ledger::MIRROR_IDS;
 use tierkv_format::record::MAX_VALUE_BYTES;
@@ -29,7 +31,8 @@ pub enum ImportOutcome {
     Expired,
     /// The row would change a key that was written since the start of its import.
     Withheld,
-    /// The key is unchanged, because it has moved data, or is a list with an element that the row has lost.
+    /// The key is unchanged, because it has moved data, lacks a part of the row (L11), or is a list with an
+    /// element that the row has lost.
     Unmerged,
 }
 
@@ -264,7 +267,50 @@ impl<'a> ImportRow<'a> {
     }
 
     pub(crate) fn needs_old_value(&self) -> bool {
-        self.mode == Mode::Merge || self.mirror_id.is_some()
+        self.mode == Mode::Merge || self.mirror_id.is_some() || self.must_keep_ended_data()
+    }
+
+    /// Returns whether the row may bring back nothing that has ended, if it is of the cluster's own history.
+    pub fn must_keep_ended_data(&self) -> bool {
+        self.branch_id != 0
+            && self.mirror_id.is_none()
+            && !(self.accepts_lost_deletes || self.ignores_flushall)
+            && self.restore_before_ms.is_none()
+    }
+
+    /// Returns what [`Self::write_row`] would bring back.
+    pub fn find_ended_data(
+        &self,
+        keyspace: &mut dyn Keyspace,
+        dropped_indexes: &[usize],
+    ) -> Result<Option<EndedData>, CommandError> {
+        let fields = self.fields.list_entries().map(|entry| {
+            entry.map(|entry| Element {
+                name: entry.field,
+                expiry_ms: entry.expiry_ms,
+                ..Element::default()
+            })
+        });
+        let members = self.collection.into_iter().flat_map(|view| view.iter()).map(|entry| {
+            Ok(Element {
+                name: entry.map_err(|_| CommandError::Syntax)?.bytes,
+                ..Element::default()
+            })
+        });
+        let elements = (fields.chain(members).enumerate())
+            .filter(|(index, _)| dropped_indexes.binary_search(index).is_err())
+            .map(|(_, element)| element)
+            .collect::<CommandResult<_>>()?;
+        let kind = match self.mode {
+            Mode::String => RecordKind::String,
+            Mode::Merge | Mode::Replace => RecordKind::Hash,
+            Mode::Collection(kind) => kind,
+        };
+        let (row, current) = (
+            ExportedRow { kind, expiry_ms: self.expiry_ms, elements },
+            OldValue(keyspace.get(self.key)),
+        );
+        Ok(row.find_ended_data(current.view(), keyspace.get_time_ms())?)
     }
 
     /// Returns whether the row replaces its key by nothing.

@@ -1,12 +1,13 @@
 //! Uploads the run of an open ingest, without the data that the ledger drops. It runs outside the
 //! nodes and uses only the store, so any source of sorted records can supply it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tierkv_format::element::{list_elements, replace_elements};
+use tierkv_format::ended_data::EndedData;
 use tierkv_format::ledger::LedgerKey;
 use tierkv_format::segment::BlockRecords;
 use tierkv_format::{ClusterRecord, FormatError, Manifest, NamespaceId, Record, RecordRef};
@@ -31,7 +32,8 @@ pub struct BuildSummary {
     pub row_count: u64,
     pub deleted_row_count: u64,
     pub deleted_field_count: u64,
-    /// The rows that are omitted, because their key has moved data, or a field or member that the ledger drops.
+    /// The rows that are omitted, because their key has moved data, lacks a part of the row (L11), or has a
+    /// field or member that the ledger drops.
     pub unmerged_row_count: u64,
 }
 
@@ -188,6 +190,8 @@ impl IngestBuilder {
             accepts_lost_deletes: ingest.accepts_lost_deletes,
             ..Source::default()
         };
+        let must_keep_ended_data = self.included_batch.is_some()
+            && !(ingest.accepts_lost_deletes || ingest.ignores_drops || ingest.restores_erased);
         let positions = Vec::from_iter(
             records.iter().map(|record| self.ledger_key.compute_row_position(record.get_key())),
         );
@@ -196,7 +200,7 @@ impl IngestBuilder {
         loop {
             source.check_floor_batch(self.manifest.get_floor_batch())?;
             let read = async {
-                let deleted = self
+                let mut deleted = self
                     .tree
                     .find_deleted_data(
                         &self.ledger_key,
@@ -213,6 +217,17 @@ impl IngestBuilder {
                     tree.find_move_destinations(key, self.source_batch, records, &positions)
                         .await?,
                 );
+                if must_keep_ended_data {
+                    let now_ms = self.manifest.clock_ms.max(ingest.start_ms);
+                    let mut rows = BTreeMap::from_iter(deleted.iter().cloned());
+                    for (index, data) in tree.find_ended_data(records, &deleted, now_ms).await? {
+                        match data {
+                            EndedData::Row => _ = rows.insert(index, DeletedData::Row),
+                            EndedData::Part => _ = unmerged_indexes.insert(index),
+                        }
+                    }
+                    deleted = Vec::from_iter(rows);
+                }
                 Ok((deleted, unmerged_indexes))
             };
             match read.await {

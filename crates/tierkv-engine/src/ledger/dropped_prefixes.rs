@@ -11,6 +11,11 @@ impl Ledger {
         self.dropped_prefixes.lock().clone_from(&manifest.tree.dropped_prefixes);
     }
 
+    /// See [`Source::find_included_batch`].
+    pub fn find_included_batch(&self, source: Source) -> u64 {
+        self.timeline.lock().find_included_batch(source)
+    }
+
     pub fn is_dropped_since(&self, key: Key<'_>, source: Source, cutoff_ms: u64) -> bool {
         self.dropped_prefixes.lock().iter().filter(|each| each.matches_key(key)).any(|each| {
             let included_batch = self.timeline.lock().find_included_batch(source);

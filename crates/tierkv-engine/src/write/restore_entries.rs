@@ -40,6 +40,11 @@ impl Transaction<'_> {
         })
     }
 
+    /// Returns whether `source` is an export of this namespace's own history.
+    pub fn is_own_export(&self, source: Source) -> bool {
+        self.deletions.ledger.find_included_batch(source) > 0
+    }
+
     /// Returns the expiry time of `key`, which is 0 if it is absent, and `None` if it has none or was not read.
     pub fn find_expiry_ms(&self, key: Key<'_>) -> Option<u64> {
         let record = self.peek_record(key)?;

@@ -8,6 +8,7 @@ use tierkv_commands::{
 };
 use tierkv_engine::{Namespace, RowFilter, Source, WriteRequest};
 use tierkv_format::collection::CollectionView;
+use tierkv_format::ended_data::EndedData;
 use tierkv_format::hash::HashView;
 use tierkv_format::ledger::MIRROR_IDS;
 use tierkv_format::{Expiry, KeyHasher, RecordKind, RecordRef};
@@ -121,6 +122,13 @@ fn import_row(
             Ok(ImportOutcome::Unmerged)
         }
         (RowFilter::Keep { dropped_indexes }, None) => {
+            if row.must_keep_ended_data() && keyspace.transaction.is_own_export(source) {
+                match row.find_ended_data(keyspace, &dropped_indexes)? {
+                    Some(EndedData::Row) => return Ok(ImportOutcome::Deleted),
+                    Some(EndedData::Part) => return Ok(ImportOutcome::Unmerged),
+                    None => {}
+                }
+            }
             let start_count = keyspace.transaction.get_write_count();
             let outcome = row.write_row(keyspace, &dropped_indexes)?;
             if row.job_id.is_some() {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tierkv_format::element::{Element, list_elements};
+use tierkv_format::ended_data::{EndedData, ExportedRow};
 use tierkv_format::key::is_request;
 use tierkv_format::ledger::{Deletion, LedgerEntry, LedgerKey};
 use tierkv_format::restore_entry::RestoreEntry;
@@ -37,7 +38,7 @@ const PROBES_PER_YIELD: usize = 512;
 const BITMAP_BITS_PER_CODE: usize = 32;
 
 /// What the ledger drops from a row.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum DeletedData<'a> {
     Row,
     /// Holds fields of a hash, or members of a collection.
@@ -162,6 +163,39 @@ impl Tree {
         })
         .await?;
         Ok(indexes)
+    }
+
+    /// Returns the indexes of the `records` of an export that would bring back data which has ended at
+    /// `now_ms` (L11). `deleted` is what the ledger drops of them.
+    pub async fn find_ended_data(
+        &self,
+        records: &[RecordRef<'_>],
+        deleted: &[(usize, DeletedData<'_>)],
+        now_ms: u64,
+    ) -> Result<Vec<(usize, EndedData)>, VerifyError> {
+        let mut deleted = deleted.iter().peekable();
+        let rows = (0..records.len()).map(|index| {
+            let entry = deleted.next_if(|(other, _)| *other == index);
+            entry.cloned().unwrap_or((index, DeletedData::Fields(Vec::new())))
+        });
+        let rows = Vec::from_iter(rows.filter(|(_, data)| *data != DeletedData::Row));
+        let mut ended = Vec::new();
+        self.visit_current_records(records, &Vec::from_iter(&rows), |index, data, current| {
+            let (record, mut elements) = (records[index], list_elements(records[index])?);
+            if let DeletedData::Fields(fields) = data {
+                let fields = BTreeSet::from_iter(fields);
+                elements.retain(|element| !fields.contains(&element.name));
+            }
+            let row = ExportedRow {
+                kind: record.get_kind(),
+                expiry_ms: record.get_expiry_ms(),
+                elements,
+            };
+            ended.extend(row.find_ended_data(current, now_ms)?.map(|data| (index, data)));
+            Ok(())
+        })
+        .await?;
+        Ok(ended)
     }
 
     /// Returns the indexes of the `records` whose key exists, and has the entry of a move to it after

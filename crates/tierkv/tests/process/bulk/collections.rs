@@ -118,7 +118,7 @@ fn export_restores_collections_in_another_cluster() {
 }
 
 #[test]
-fn import_drops_removed_members_but_not_trimmed_ones() {
+fn import_drops_removed_members_and_restores_trimmed_ones_on_request() {
     for variant_index in 0..2 {
         let fixture = Fixture::start_with_collections();
         fixture.run_commands(&["SADD erased a", "SADD emptied a"]);
@@ -126,7 +126,8 @@ fn import_drops_removed_members_but_not_trimmed_ones() {
         fixture.run_commands(&["ZREM {a}zset b", "ZPOPMAX {a}zset", "ZREMRANGEBYRANK {a}zset 0 0"]);
         fixture.run_commands(&["SREM {a}set a", "LPOP {a}list", "LTRIM {a}trimmed 0 0"]);
         fixture.run_commands(&["LREM {a}list 0 a", "ERASE erased", "SPOP emptied"]);
-        let output = fixture.run_import(&fixture.list_import_variants("export")[variant_index]);
+        let arguments = &fixture.list_import_variants("export")[variant_index];
+        let output = fixture.run_import(&format!("{arguments} --undo-flushall"));
         assert_eq!(output, format_summary(4, 2, 6));
         fixture.assert_members("{a}zset", "a=-inf c=1e300");
         fixture.assert_members("{a}set", "b c");
@@ -134,6 +135,38 @@ fn import_drops_removed_members_but_not_trimmed_ones() {
         fixture.assert_members("{a}trimmed", "a b c");
         assert_eq!(fixture.run_command("EXISTS erased emptied"), Value::Int(0));
         fixture.assert_ttls();
+    }
+}
+
+#[test]
+fn import_of_own_export_brings_back_nothing_that_was_trimmed_or_has_expired() {
+    for variant_index in 0..2 {
+        let fixture = Fixture::start();
+        fixture.run_commands(&["ZADD trimmed 1 a 2 b", "ZADD emptied 1 a", "HSET field a 1 b 2"]);
+        fixture.run_commands(&["SET expired old", "SET shortened old", "SET overwritten old"]);
+        fixture.run_commands(&["HSET changed a old", "SET extended old EX 1000"]);
+        fixture.run_export();
+        fixture.run_commands(&["ZREMRANGEBYSCORE trimmed 1 1", "ZREMRANGEBYRANK emptied 0 0"]);
+        fixture.run_commands(&["HPEXPIRE field 500 FIELDS 1 a", "PEXPIRE expired 500"]);
+        fixture.run_commands(&["EXPIRE shortened 1000", "SET overwritten new"]);
+        fixture.run_commands(&["HSET changed a new b new", "SET extended new EX 2000"]);
+        while fixture.run_command("EXISTS expired") != Value::Int(0) {
+            std::thread::sleep(std::time::Duration::from_millis(50));
+        }
+        let arguments = &fixture.list_import_variants("export")[variant_index];
+        fixture.assert_import_fails(arguments, "3 rows were not imported");
+        fixture.assert_members("trimmed", "b=2.0");
+        for (command, expected) in [
+            ("EXISTS emptied expired", 0),
+            ("HLEN field", 1),
+            ("PERSIST shortened", 1),
+            ("HLEN changed", 1),
+        ] {
+            assert_eq!(fixture.run_command(command), Value::Int(expected), "{command}");
+        }
+        for command in ["GET overwritten", "GET extended", "HGET changed a"] {
+            assert_eq!(fixture.run_command(command), Value::BulkString("old".into()), "{command}");
+        }
     }
 }
 
@@ -382,11 +415,11 @@ fn import_keeps_the_fields_and_members_that_were_deleted_and_written_again() {
         ["{a}set", "{a}zset", "{a}list", "{a}trimmed"]
             .map(|key| read_members(&mut connect(&fixture.cluster), key))
     };
-    fixture.assert_bulk_import_fails("export", "4 rows were not imported");
-    assert_eq!(read_keys(), ["a c d", "a=7.0 c=8.0 d=inf", "b c a", "a b c"]);
+    fixture.assert_bulk_import_fails("export", "5 rows were not imported");
+    assert_eq!(read_keys(), ["a c d", "a=7.0 c=8.0 d=inf", "b c a", "a"]);
     fixture.assert_hash("hash", "a=2 c=2");
-    fixture.assert_import_fails("export", "1 rows were not imported");
-    assert_eq!(read_keys(), ["a c", "a=7.0 c=1e300 d=inf", "b c a", "a b c"]);
+    fixture.assert_import_fails("export", "2 rows were not imported");
+    assert_eq!(read_keys(), ["a c", "a=7.0 c=1e300 d=inf", "b c a", "a"]);
     fixture.assert_hash("hash", "a=2 c=1");
 }
 

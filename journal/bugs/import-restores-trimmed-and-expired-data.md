@@ -1,0 +1,24 @@
+# The import of the cluster's own export restored trimmed and expired data
+
+- ID: N8
+- State: fixed, except for a value that was written again
+- Found by: a review of the manual
+- Test: `import_of_own_export_brings_back_nothing_that_was_trimmed_or_has_expired` in `crates/tierkv/tests/process/bulk/collections.rs`
+
+## Symptom
+
+After an export, a sliding window was trimmed, and a key got a short TTL and expired. Importing the export brought both back, and exited 0.
+
+## Cause
+
+Trims and TTLs add no ledger entry, and an import consulted only the ledger.
+
+## Fix
+
+For an export of its verified history, the cluster also compares each row with the key's current record (L11). An absent key is dropped like a deleted one. A key that lacks a part of the row, or has a shorter TTL, is left, and the import exits 1. `--undo-flushall` restores both.
+
+A key, field or member that ended and was then written again looks overwritten, so the import still restores its exported value. Telling them apart would need an entry for every trim and TTL, as beside a snapshot.
+
+## Cost
+
+Such an import reads every row that it replaces, so it is slower, and fails on a damaged row. An overwrite that removed a field or set a shorter TTL is undone only with `--undo-flushall`. Nodes of 0.3.0 apply the rule only to `--bulk`.
