@@ -243,6 +243,10 @@ impl Disk for LocalDisk {
         self.unlink_file(name, |path| ignore_not_found(fs::remove_file(path))).await
     }
 
+    fn get_unfreed_bytes(&self) -> u64 {
+        self.reclaimer.get_backlog_bytes()
+    }
+
     fn get_write_duration(&self) -> Duration {
         self.write_clock.get_duration()
     }

@@ -64,6 +64,10 @@ pub trait Disk: Send + Sync {
     async fn sync_directory(&self) -> io::Result<()>;
     /// Returns the total time during which a write or a change of the directory was in progress.
     fn get_write_duration(&self) -> Duration;
+    /// Returns the space that removed and replaced files still take.
+    fn get_unfreed_bytes(&self) -> u64 {
+        0
+    }
     /// Returns the number of devices over which the files are spread.
     fn get_device_count(&self) -> usize {
         1

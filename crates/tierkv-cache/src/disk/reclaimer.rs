@@ -5,39 +5,70 @@
 //!
 //! Every open cache file holds a shared lock, so a file is truncated only through its last handle.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
-use std::time::Instant;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
 
 const STEP_BYTES: u64 = 512 << 10;
 /// The pause after a step, as a multiple of the step's duration.
 const PAUSE_FACTOR: u32 = 2;
-/// With a larger backlog there are no pauses, because the cache has already reused this space.
+/// With a larger backlog there are no pauses.
 const MAX_PACED_BYTES: u64 = 512 << 20;
 const MAX_QUEUED_FILE_COUNT: usize = 256;
+/// A file with another handle counts for this long, unless that handle is closed here.
+const OPEN_FILE_DURATION: Duration = Duration::from_secs(1);
+
+struct DeletedFile {
+    length: u64,
+    /// Present while it has another handle, and is not queued.
+    expiry_time: Option<Instant>,
+}
+
+/// The deleted files whose blocks are not free yet, by inode.
+#[derive(Default)]
+struct Backlog(Mutex<BTreeMap<u64, DeletedFile>>);
+
+impl Backlog {
+    fn get_byte_count(&self) -> u64 {
+        let mut files = self.0.lock();
+        files.retain(|_, file| file.expiry_time.is_none_or(|time| Instant::now() < time));
+        files.values().map(|file| file.length).sum()
+    }
+
+    fn set_file(&self, inode: u64, length: u64, expiry_time: Option<Instant>) {
+        self.0.lock().insert(inode, DeletedFile { length, expiry_time });
+    }
+}
 
 #[derive(Clone)]
 pub(super) struct Reclaimer {
-    queue: SyncSender<(Arc<File>, u64)>,
-    backlog_bytes: Arc<AtomicU64>,
+    /// Each file with its inode and length.
+    queue: SyncSender<(Arc<File>, u64, u64)>,
+    backlog: Arc<Backlog>,
 }
 
 impl Reclaimer {
     /// The thread ends when the last clone is dropped.
     pub fn start() -> Self {
         let (queue, receiver) = sync_channel(MAX_QUEUED_FILE_COUNT);
-        let reclaimer = Self { queue, backlog_bytes: Arc::default() };
-        let backlog_bytes = reclaimer.backlog_bytes.clone();
+        let reclaimer = Self { queue, backlog: Arc::default() };
+        let backlog = reclaimer.backlog.clone();
         std::thread::Builder::new()
             .name("tierkv-reclaim".into())
-            .spawn(move || reclaim_files(&receiver, &backlog_bytes))
+            .spawn(move || reclaim_files(&receiver, &backlog))
             .expect("cannot start a thread");
         reclaimer
+    }
+
+    /// Returns the space that deleted files still take.
+    pub fn get_backlog_bytes(&self) -> u64 {
+        self.backlog.get_byte_count()
     }
 
     /// Closes `file`, in the background if it is deleted.
@@ -45,9 +76,10 @@ impl Reclaimer {
         let Some(metadata) = file.metadata().ok().filter(|metadata| metadata.nlink() == 0) else {
             return;
         };
-        self.backlog_bytes.fetch_add(metadata.len(), Relaxed);
-        if let Err(refused) = self.queue.try_send((file, metadata.len())) {
-            self.backlog_bytes.fetch_sub(metadata.len(), Relaxed);
+        let (inode, length) = (metadata.ino(), metadata.len());
+        self.backlog.set_file(inode, length, None);
+        if let Err(refused) = self.queue.try_send((file, inode, length)) {
+            self.backlog.0.lock().remove(&inode);
             if let Ok(runtime) = tokio::runtime::Handle::try_current() {
                 runtime.spawn_blocking(move || drop(refused));
             }
@@ -55,21 +87,30 @@ impl Reclaimer {
     }
 }
 
-fn reclaim_files(queue: &Receiver<(Arc<File>, u64)>, backlog_bytes: &AtomicU64) {
-    for (file, length) in queue {
+fn reclaim_files(queue: &Receiver<(Arc<File>, u64, u64)>, backlog: &Backlog) {
+    for (file, inode, length) in queue {
+        if file.try_lock().is_err() {
+            backlog.set_file(inode, length, Some(Instant::now() + OPEN_FILE_DURATION));
+            continue;
+        }
         // After an error, closing the last handle frees the blocks at once.
-        let _ = truncate_in_steps(&file, length, backlog_bytes);
-        backlog_bytes.fetch_sub(length, Relaxed);
+        let _ = truncate_in_steps(&file, inode, length, backlog);
+        backlog.0.lock().remove(&inode);
     }
 }
 
-fn truncate_in_steps(file: &File, mut length: u64, backlog_bytes: &AtomicU64) -> io::Result<()> {
-    file.try_lock()?;
+fn truncate_in_steps(
+    file: &File,
+    inode: u64,
+    mut length: u64,
+    backlog: &Backlog,
+) -> io::Result<()> {
     while length > STEP_BYTES {
         length -= STEP_BYTES;
         let start_time = Instant::now();
         file.set_len(length)?;
-        if backlog_bytes.load(Relaxed) < MAX_PACED_BYTES {
+        backlog.set_file(inode, length, None);
+        if backlog.get_byte_count() < MAX_PACED_BYTES {
             std::thread::sleep(start_time.elapsed() * PAUSE_FACTOR);
         }
     }

@@ -104,6 +104,10 @@ impl Disk for DiskSet {
         try_join_all(syncs).await.map(drop)
     }
 
+    fn get_unfreed_bytes(&self) -> u64 {
+        self.0.iter().map(|disk| disk.get_unfreed_bytes()).sum()
+    }
+
     fn get_write_duration(&self) -> Duration {
         self.0.iter().map(|disk| disk.get_write_duration()).sum()
     }

@@ -95,6 +95,10 @@ impl Disk for StallableDisk {
         self.disk.sync_directory().await
     }
 
+    fn get_unfreed_bytes(&self) -> u64 {
+        self.disk.get_unfreed_bytes()
+    }
+
     fn get_write_duration(&self) -> Duration {
         self.disk.get_write_duration() + self.stall.write_clock.get_duration()
     }

@@ -2,18 +2,17 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::join_all;
 use tierkv_runtime::instrument::record_probe;
 use tokio::sync::{Mutex, Notify};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use super::level::LevelSet;
 use super::policy::Target;
 use super::rewrite::Changes;
 use super::segment::Segment;
-use super::storage::Storage;
+use super::storage::{DELETION_TIMEOUT, Storage, wait_for_deletions};
 use super::usage::{DiskUsage, SpaceReservation};
 use super::victims::{Victim, VictimFinder};
 
@@ -22,9 +21,6 @@ const CONCURRENT_REWRITE_COUNT: usize = 4;
 const EVICTION_SLACK_DIVISOR: usize = 64;
 /// Whole files are deleted after this many steps that drop nothing, as when all rows are hot in RAM.
 const MAX_FAILED_STEP_COUNT: usize = 32;
-/// How long a write waits for the deletion of retired files, and how often it checks.
-const DELETION_TIMEOUT: Duration = Duration::from_secs(5);
-const DELETION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(super) struct Evictor {
     storage: Arc<Storage>,
@@ -64,13 +60,12 @@ impl Evictor {
         loop {
             self.evict_down_to(|usage| usage.capacity_bytes).await?;
             let usage = self.storage.get_usage();
-            if usage.get_used_bytes() <= usage.capacity_bytes {
+            if usage.get_used_bytes() <= usage.capacity_bytes
+                && !self.storage.needs_unfreed_blocks()
+            {
                 return Ok(reservation);
             }
-            if Instant::now() >= *deadline.get_or_insert(Instant::now() + DELETION_TIMEOUT) {
-                return Err(io::ErrorKind::TimedOut.into());
-            }
-            sleep(DELETION_POLL_INTERVAL).await;
+            wait_for_deletions(*deadline.get_or_insert(Instant::now() + DELETION_TIMEOUT)).await?;
         }
     }
 

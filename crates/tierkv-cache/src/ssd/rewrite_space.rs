@@ -16,11 +16,30 @@ const MAX_SPACE_DIVISOR: usize = 6;
 pub(super) struct RewriteSpace {
     largest_file_bytes: AtomicUsize,
     units: Semaphore,
+    /// The sum of the files that are being rewritten.
+    copy_bytes: AtomicUsize,
+}
+
+/// The space for the copy of one file.
+pub(super) struct CopyReservation<'a> {
+    space: &'a RewriteSpace,
+    byte_count: usize,
+    _units: SemaphorePermit<'a>,
+}
+
+impl Drop for CopyReservation<'_> {
+    fn drop(&mut self) {
+        self.space.copy_bytes.fetch_sub(self.byte_count, Relaxed);
+    }
 }
 
 impl Default for RewriteSpace {
     fn default() -> Self {
-        Self { largest_file_bytes: 0.into(), units: Semaphore::new(UNIT_COUNT) }
+        Self {
+            largest_file_bytes: 0.into(),
+            units: Semaphore::new(UNIT_COUNT),
+            copy_bytes: 0.into(),
+        }
     }
 }
 
@@ -39,14 +58,24 @@ impl RewriteSpace {
             .min(capacity_bytes / MAX_SPACE_DIVISOR)
     }
 
+    pub fn get_copy_bytes(&self) -> usize {
+        self.copy_bytes.load(Relaxed)
+    }
+
     /// Waits until a copy of `file_bytes` fits, or no other rewrite runs.
     pub async fn reserve_copy(
         &self,
         file_bytes: usize,
         capacity_bytes: usize,
-    ) -> SemaphorePermit<'_> {
+    ) -> CopyReservation<'_> {
         let space_bytes = self.get_byte_count(capacity_bytes).max(1);
         let unit_count = (file_bytes * UNIT_COUNT).div_ceil(space_bytes).min(UNIT_COUNT);
-        self.units.acquire_many(unit_count as u32).await.expect("the semaphore is never closed")
+        let _units = self
+            .units
+            .acquire_many(unit_count as u32)
+            .await
+            .expect("the semaphore is never closed");
+        self.copy_bytes.fetch_add(file_bytes, Relaxed);
+        CopyReservation { space: self, byte_count: file_bytes, _units }
     }
 }

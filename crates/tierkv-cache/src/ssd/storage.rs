@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use tierkv_runtime::{Env, yield_if_due};
 use tokio::sync::OnceCell;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::catalog::Catalog;
 use super::device::{Device, ReadClass};
@@ -20,6 +20,10 @@ use super::usage::{DiskUsage, Totals};
 use crate::directory::CacheDirectory;
 use crate::disk::PAGE_BYTES;
 use crate::ram::RowCache;
+
+/// How long a write waits for the deletion of files, and how often it checks.
+pub(super) const DELETION_TIMEOUT: Duration = Duration::from_secs(5);
+const DELETION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Leaves the disk to the first lookups after a restart. It is also the delay before a retry.
 const OPEN_DELAY: Duration = Duration::from_secs(1);
@@ -161,6 +165,14 @@ impl Storage {
         file.save_levels(&self.device).await
     }
 
+    /// Returns whether the writes in progress need space that deleted files still take.
+    pub fn needs_unfreed_blocks(&self) -> bool {
+        let unfreed_bytes = self.device.get_disk().get_unfreed_bytes() as usize;
+        let get_needed_bytes =
+            || self.get_usage().get_used_bytes() + self.totals.rewrite_space.get_copy_bytes();
+        unfreed_bytes > 0 && get_needed_bytes() + unfreed_bytes > self.device.get_limit_bytes()
+    }
+
     /// Replaces the segment's file atomically. On an error, the old file stays.
     pub async fn rewrite_file(
         &self,
@@ -170,8 +182,15 @@ impl Storage {
     ) -> io::Result<()> {
         let old_file = segment.load_file(&self.device, ReadClass::Maintenance).await?;
         let old_bytes = old_file.as_ref().map_or(0, |file| file.get_file_bytes());
-        let _space =
-            self.totals.rewrite_space.reserve_copy(old_bytes, self.device.get_limit_bytes()).await;
+        let limit_bytes = self.device.get_limit_bytes();
+        if old_bytes > limit_bytes / 2 {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        let _copy = self.totals.rewrite_space.reserve_copy(old_bytes, limit_bytes).await;
+        let deadline = Instant::now() + DELETION_TIMEOUT;
+        while self.needs_unfreed_blocks() {
+            wait_for_deletions(deadline).await?;
+        }
         let _levels_guard = segment.lock_levels().await;
         let write = |pages| async {
             write_file(self, pages, segment.get_identity(), old_file.as_deref(), changes)
@@ -231,4 +250,13 @@ impl Storage {
         }
         result
     }
+}
+
+/// Sleeps until the next check of the free space, or fails after `deadline`.
+pub(super) async fn wait_for_deletions(deadline: Instant) -> io::Result<()> {
+    if Instant::now() >= deadline {
+        return Err(io::ErrorKind::TimedOut.into());
+    }
+    sleep(DELETION_POLL_INTERVAL).await;
+    Ok(())
 }

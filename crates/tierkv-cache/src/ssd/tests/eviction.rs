@@ -218,3 +218,28 @@ async fn metadata_outlives_rows_until_nothing_else_is_left() {
     }
     assert_eq!(cache.get_statistics().dropped_inserts_total, 0);
 }
+
+/// Rewrites the first of `file_count` files of `row_count` rows, on a disk of the cache's size.
+async fn count_errors_of_rewrite(file_count: u64, row_count: u64) -> u64 {
+    let disk = MemoryDisk::new(1);
+    disk.set_faults(DiskFaults { capacity_bytes: Some(CAPACITY_BYTES), ..DiskFaults::default() });
+    let cache = open_cache(&disk, CAPACITY_BYTES).await;
+    for id in (0..file_count).map(create_id) {
+        write_segment(&cache, id, &create_rows(id, 0..row_count, 500), 1).await;
+    }
+    let row = create_row(create_id(0), row_count, 500);
+    cache.write_partial_extract(NAMESPACE, create_id(0), [(row.view(), 1)]).await;
+    cache.get_statistics().errors_total
+}
+
+#[tokio::test(start_paused = true)]
+async fn file_of_over_half_the_cache_is_not_copied() {
+    assert_eq!(count_errors_of_rewrite(1, 2400).await, 0);
+}
+
+/// Known issue: journal/bugs/ssd-cache-exceeds-its-size.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the copy exceeds the capacity")]
+async fn known_bug_copy_of_one_of_two_files_fits_the_cache() {
+    assert_eq!(count_errors_of_rewrite(2, 1450).await, 0, "the copy exceeds the capacity");
+}
