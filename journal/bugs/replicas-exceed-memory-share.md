@@ -1,9 +1,9 @@
-# Replicas take more than 8% of `memory_limit`
+# Replicas took more than 8% of `memory_limit`
 
 - ID: 0.3/replicas-5
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: the expected failure `test_known_bug_replicas_take_at_most_eight_percent_of_the_memory` in `tests/known_bugs/test_memory.py`
+- Test: `test_replicas_take_at_most_eight_percent_of_the_memory` in `tests/known_bugs/test_memory.py`
 
 ## Symptom
 
@@ -11,8 +11,12 @@ Clients wrote only to other nodes' namespaces. A node without rows of its own gr
 
 ## Cause
 
-A replica borrows up to three quarters of the row cache for large values, and its flushed rows stay in that cache. `replica_bytes` counts neither.
+A replica borrowed up to three quarters of the row cache for large values, and its flushed rows stayed in that cache. `replica_bytes` counted neither.
 
 ## Fix
 
-Not tried.
+A replica borrows nothing, so its large values count against the 8%. Its flushed rows stay in the row cache only while all replicas together use under three quarters of that share.
+
+## Cost
+
+Beyond that, a replica answers from its SSD copy, and a new owner starts with fewer rows in RAM. A replica of large values that do not fit is discarded, like any other; `ReplicasUnstable` reports that.

@@ -54,8 +54,7 @@ def test_lua_heaps_of_all_threads_are_bounded(deployment: Deployment, has_trigge
         check_peaks(deployment, 256)
 
 
-@pytest.mark.known_bug("0.3/replicas-5")
-def test_known_bug_replicas_take_at_most_eight_percent_of_the_memory(
+def test_replicas_take_at_most_eight_percent_of_the_memory(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     standby_interval = "30s" if has_trigger else "0s"

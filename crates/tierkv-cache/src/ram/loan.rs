@@ -27,9 +27,9 @@ impl CacheLoan {
         self.byte_count
     }
 
-    /// Changes the loan to `requested_bytes`, or to as much as leaves `reserved_bytes` to other loans.
-    pub fn resize(&mut self, requested_bytes: usize, reserved_bytes: usize) {
-        let limit_bytes = self.usage.get_lendable_bytes().saturating_sub(reserved_bytes);
+    /// Changes the loan to `requested_bytes`, or to as much as is available.
+    pub fn resize(&mut self, requested_bytes: usize) {
+        let limit_bytes = self.usage.get_lendable_bytes();
         let former_bytes = self.byte_count;
         let _ = self.usage.lent_bytes.fetch_update(Relaxed, Relaxed, |total_bytes| {
             let other_bytes = total_bytes - former_bytes;
@@ -41,6 +41,6 @@ impl CacheLoan {
 
 impl Drop for CacheLoan {
     fn drop(&mut self) {
-        self.resize(0, 0);
+        self.resize(0);
     }
 }

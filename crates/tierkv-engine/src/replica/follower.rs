@@ -7,8 +7,8 @@ use bytes::Bytes;
 use tierkv_format::erase_index::parse_erase_key;
 use tierkv_format::key::is_request;
 use tierkv_format::{LogEntry, Manifest, Record, TreeManifest};
-use tierkv_runtime::Reservation;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
+use tierkv_runtime::{Reservation, TaskClass};
 use tierkv_tree::{LogContent, Tree};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
@@ -17,6 +17,7 @@ use super::handle::{Command, Replica, TreeVersion};
 use super::message::{Accept, FedManifest, FedState, FeedBody};
 use super::promotion::PromotedRows;
 use super::queue::SubscriptionSender;
+use super::registry::ReplicaRegistry;
 use crate::engine::Engine;
 use crate::rows::RowState;
 use crate::standby::{HeatReport, ReportReceiver};
@@ -24,6 +25,8 @@ use crate::standby::{HeatReport, ReportReceiver};
 /// A tree is adopted after this time even if it is not warm. The owner deletes the objects of the
 /// previous one after `gc_grace`.
 const MAX_ADOPTION_DELAY: Duration = Duration::from_secs(30);
+/// The least time between two passes that free the clean rows of one tree version.
+const EVICTION_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Why a replica cannot continue.
 type ResetReason = &'static str;
@@ -46,6 +49,10 @@ pub(super) struct Follower {
     cleared_through_batch: Option<u64>,
     /// The unflushed records of the erase index, each with its batch. A successor's block filter needs them.
     erase_copies: Vec<(u64, Record)>,
+    /// The size of the clean ones of `rows`.
+    cached_rows: Reservation,
+    /// When they were last freed, unless a flush has followed.
+    eviction_time: Option<Instant>,
     commands: mpsc::UnboundedReceiver<Command>,
 }
 
@@ -59,6 +66,8 @@ impl Follower {
     ) -> Self {
         Self {
             report_receiver: ReportReceiver::new(engine.clone(), replica.namespace),
+            cached_rows: engine.replicas.cached_rows.force_reserve(0),
+            eviction_time: None,
             engine,
             replica,
             sender,
@@ -123,6 +132,30 @@ impl Follower {
                 }
                 Some(Command::Close(_)) | None => return Ok(()),
             }
+            self.limit_cached_rows().await;
+        }
+    }
+
+    /// Frees the clean rows if all replicas together are near their memory limit.
+    async fn limit_cached_rows(&mut self) {
+        let Some(rows) = &self.rows else { return };
+        let clean_bytes = rows.get_index().update(|index| index.get_clean_bytes());
+        self.cached_rows.shrink(usize::MAX);
+        self.cached_rows.force_grow(clean_bytes);
+        let ReplicaRegistry { memory, cached_rows, .. } = &*self.engine.replicas;
+        if clean_bytes > 0
+            && memory.get_used_bytes() + cached_rows.get_used_bytes()
+                > memory.get_limit_bytes() / 4 * 3
+            && self.eviction_time.is_none_or(|time| time.elapsed() >= EVICTION_INTERVAL)
+        {
+            record_probe("engine.replica_rows_evicted");
+            rows.remove_rows(|_| true).await;
+            // The next batches must not need new memory while these rows wait to be freed.
+            let cache = self.engine.row_cache.clone();
+            let free_rows = async move { cache.free_removed_rows().await };
+            self.engine.env.spawn_detached(TaskClass::Control, free_rows);
+            self.cached_rows.shrink(usize::MAX);
+            self.eviction_time = Some(Instant::now());
         }
     }
 
@@ -278,6 +311,7 @@ impl Follower {
         {
             rows.apply_flushed_tree(version.tree, version.flushed_batch).await;
             (self.adopted_sequence, self.adoption_deadline) = (version.sequence, None);
+            self.eviction_time = None;
             self.announce_state();
         }
     }

@@ -57,6 +57,8 @@ struct Slot {
 pub(crate) struct ReplicaRegistry {
     /// The send buffers, the received batches, and the rows that the replicas' trees lack.
     pub memory: MemoryPool,
+    /// The replicas' rows in the row cache, which may use what `memory` leaves free.
+    pub(super) cached_rows: MemoryPool,
     slots: Mutex<BTreeMap<NamespaceId, Slot>>,
     next_subscription: AtomicU64,
 }
@@ -64,7 +66,8 @@ pub(crate) struct ReplicaRegistry {
 impl ReplicaRegistry {
     pub fn new(limit_bytes: usize) -> Arc<Self> {
         let (slots, next_subscription) = Default::default();
-        Arc::new(Self { memory: MemoryPool::new(limit_bytes), slots, next_subscription })
+        let [memory, cached_rows] = [limit_bytes; 2].map(MemoryPool::new);
+        Arc::new(Self { memory, cached_rows, slots, next_subscription })
     }
 
     pub(super) fn allocate_subscription(&self) -> u64 {

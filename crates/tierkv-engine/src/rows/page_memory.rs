@@ -65,7 +65,7 @@ pub(super) struct PageLoan {
     cache_loan: CacheLoan,
     lender: Arc<QueueLender>,
     queue_bytes: usize,
-    /// A replica borrows only from the row cache, and leaves it to owners that borrow from the queue.
+    /// A replica borrows nothing, so all its pages count against the memory of replicas.
     pub is_owner: bool,
 }
 
@@ -81,11 +81,9 @@ impl PageLoan {
     /// Changes the loans to `requested_bytes` in all, or to as much as is available.
     pub fn resize(&mut self, requested_bytes: usize) {
         if self.is_owner {
-            self.cache_loan.resize(requested_bytes, 0);
+            self.cache_loan.resize(requested_bytes);
             let missing_bytes = requested_bytes - self.cache_loan.get_byte_count();
             self.queue_bytes = self.lender.resize_loan(self.queue_bytes, missing_bytes);
-        } else if requested_bytes + self.get_byte_count() > 0 {
-            self.cache_loan.resize(requested_bytes, self.lender.get_lent_bytes());
         }
     }
 }
@@ -104,19 +102,18 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn replica_leaves_the_row_cache_to_an_owner_that_borrows_from_the_queue() {
+    async fn only_an_owner_borrows_from_the_row_cache_and_then_from_the_queue() {
         let (cache, pool) = (RowCache::new(&Env::for_test(1), 400), MemoryPool::new(900));
         let lender = QueueLender::new(pool.clone());
         let [mut replica, mut owner] =
             [(); 2].map(|()| PageLoan::new(cache.create_loan(), lender.clone()));
         owner.is_owner = true;
-        let mut resize_loans = || {
-            replica.resize(1000);
-            owner.resize(500);
-            [replica.get_byte_count(), owner.get_byte_count(), pool.get_limit_bytes()]
-        };
-        assert_eq!(resize_loans(), [300, 300, 600]);
-        assert_eq!(resize_loans(), [0, 500, 700]);
+        replica.resize(1000);
+        owner.resize(500);
+        assert_eq!(
+            [replica.get_byte_count(), owner.get_byte_count(), pool.get_limit_bytes()],
+            [0, 500, 700]
+        );
         drop(owner);
         assert_eq!((cache.get_lent_bytes(), pool.get_limit_bytes()), (0, 900));
     }

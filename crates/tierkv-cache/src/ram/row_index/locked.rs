@@ -377,6 +377,10 @@ impl LockedIndex<'_, '_> {
         }
     }
 
+    pub fn get_clean_bytes(&self) -> usize {
+        self.state.usage.get_clean_bytes()
+    }
+
     pub fn is_closed(&self) -> bool {
         self.state.is_closed
     }
