@@ -19,4 +19,5 @@ Each script has a clock of its own, and the scripts of a request share the sum. 
 
 ## Cost
 
-The first 5 ms of each script count only against that limit of its transaction.
+The first 5 ms of each script count only against that limit of its transaction. So many short scripts can occupy a thread for 3 s instead of 0.5 s, as plain commands can, and are then refused whole.
+No single script exceeds 0.5 s. Charging them exactly would again fail some scripts of a transaction whose other commands commit.
