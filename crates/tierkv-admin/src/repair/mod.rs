@@ -25,6 +25,7 @@ use tierkv_format::id::get_manifest_key;
 use tierkv_format::{
     DamageInfo, Manifest, NamespaceId, SegmentId, SegmentKind, StreamId, StreamManifest,
 };
+use tierkv_runtime::instrument::is_bug_planted;
 use tierkv_store::Priority;
 use tierkv_tree::{LogContent, ProvisionalRun};
 
@@ -489,7 +490,9 @@ impl Admin {
                     .is_some_and(|id| intact_ids.contains(&id))
         });
         plan.restorable_keys = restored.map(|finding| finding.object).collect();
-        if !plan.stored.list_lost().is_empty()
+        // The journal has all that follows a backup's copy, and a further batch would hide some of it (Z6).
+        let is_copy = base.copy.is_some() && !is_bug_planted("repair_adds_batch_to_copy");
+        if (!plan.stored.list_lost().is_empty() && !is_copy)
             || (plan.continuation.unreadable_log.is_some() && !options.accepts_rollback)
         {
             plan.uncertain = self.find_uncertain_ranges(namespace, base).await?;

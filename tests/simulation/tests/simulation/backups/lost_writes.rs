@@ -113,3 +113,32 @@ fn promotion_applies_a_drop_beside_a_lost_log() {
         }
     });
 }
+
+#[test]
+fn repair_of_a_backup_hides_no_batch_of_its_journal() {
+    let mut parameters = create_single_namespace_parameters();
+    parameters.node.server.allow_flush = true;
+    check_rule("repair_adds_batch_to_copy", parameters, |world| async move {
+        let (mut client, tool) = start_cluster(&world).await;
+        run_commands(&mut client, "SET flushed 1").await;
+        tool.create_snapshot().await.unwrap();
+        run_one_pass(&world).await.unwrap();
+        run_commands(&mut client, "FLUSHALL; SET later 1").await;
+        // The failed pass leaves a log that follows the copy.
+        world.backup_backend.set_faults([create_rule(
+            Fault::Unavailable,
+            Method::Put,
+            "/manifest/",
+        )]);
+        run_one_pass(&world).await.unwrap_err();
+        world.backup_backend.clear_faults();
+        world.backup_backend.remove_object(&world.backup_backend.list_keys("/manifest/")[0]);
+        let admin = open_backup(&world).await.unwrap();
+        let repair = async {
+            let options = RepairOptions { trusts_logs: true, ..RepairOptions::default() };
+            admin.apply_repair(&admin.plan_repair(options).await?).await
+        };
+        SendWrapper::new(repair).await.unwrap();
+        check_promotion(&world, &[("EXISTS flushed", Reply::Integer(0))]).await;
+    });
+}
