@@ -59,13 +59,11 @@ def test_writer_cannot_import_a_key_whose_erase_a_repair_has_dropped(
     check_promise(not holds_within(import_key, 10), "the role write restored the erased key")
 
 
-@pytest.mark.known_bug("0.3/N18")
-def test_known_bug_delete_needs_allow_erase_while_an_erase_prefix_is_added(
-    deployment: Deployment, has_trigger: bool
-) -> None:
+def is_erased_after_new_prefix(deployment: Deployment, has_trigger: bool, user: str) -> bool:
+    """Add an erase prefix, and return whether a `DEL` of `user` through node 1 erases its key."""
     deployment.enable_firewall()
     deployment.write_users("allow_erase = false")
-    deployment.configure_nodes([1], entry_only="true")
+    deployment.configure_nodes([1], entry_only="true", audit_log=deployment.directory / "audit.log")
     admin = deployment.create_cluster(2)
     if has_trigger:
         # Node 1 keeps the former setting.
@@ -80,6 +78,21 @@ def test_known_bug_delete_needs_allow_erase_while_an_erase_prefix_is_added(
     wait_until(lambda: is_erased_by_delete(admin, "card:1"), "the new prefix on node 0")
     if not has_trigger:
         time.sleep(3)
-    writer = deployment.connect(1, "job")
-    is_erased = holds_within(lambda: is_erased_by_delete(writer, "card:2"), 10)
+    writer = deployment.connect(1, user)
+    return holds_within(lambda: is_erased_by_delete(writer, "card:2"), 10)
+
+
+def test_delete_needs_allow_erase_while_an_erase_prefix_is_added(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    is_erased = is_erased_after_new_prefix(deployment, has_trigger, "job")
     check_promise(not is_erased, "the delete erased without allow_erase")
+
+
+@pytest.mark.known_bug("0.3/N18")
+def test_known_bug_delete_has_an_audit_line_while_an_erase_prefix_is_added(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    assert is_erased_after_new_prefix(deployment, has_trigger, "default")
+    has_line = holds_within(lambda: '"del"' in deployment.read_log("audit"), 5)
+    check_promise(has_line, "the delete erased without an audit line")

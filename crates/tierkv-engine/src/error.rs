@@ -82,6 +82,10 @@ pub enum WriteError {
          until erase_block has passed, or until TIERKV UNBLOCK or `tierkv repair --end-erase-blocks`"
     )]
     PossiblyErased,
+    #[error(
+        "erase_prefixes has changed, so this delete needs allow_erase; no part of the request was applied"
+    )]
+    ErasureDenied,
     #[error("this request ID was used with other arguments")]
     IdMismatch,
     #[error(transparent)]

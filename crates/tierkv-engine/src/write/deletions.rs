@@ -10,6 +10,7 @@ use super::inputs::Input;
 use super::submit::WriteRequest;
 use super::transaction::Transaction;
 use super::writer::Writer;
+use crate::error::WriteError;
 use crate::ledger::{Ledger, Source, SourceError};
 use crate::namespace::Namespace;
 
@@ -17,6 +18,8 @@ use crate::namespace::Namespace;
 pub(super) struct Deletions<'a> {
     pub ledger: &'a Ledger,
     has_deleted_field: bool,
+    /// A delete under `erase_prefixes` fails the request.
+    denies_erase: bool,
     /// The transaction writes the rows of a tracked import, which add no entry.
     has_tracked_row: bool,
     /// The part of [`Transaction::get_write_count`] that those rows made.
@@ -32,6 +35,7 @@ impl<'a> Deletions<'a> {
         Self {
             ledger,
             has_deleted_field: false,
+            denies_erase: false,
             has_tracked_row: false,
             imported_write_count: 0,
             mirror_id: None,
@@ -349,11 +353,21 @@ impl Transaction<'_> {
         self.deletions.mirror_id = None;
     }
 
+    /// Call it for a user without `allow_erase`. The check of its rights may have preceded a new prefix.
+    #[inline]
+    pub fn set_denies_erase(&mut self, denies_erase: bool) {
+        self.deletions.denies_erase = denies_erase;
+    }
+
     /// Makes the preceding deletion of `key` an ERASE, if the key starts with one of `erase_prefixes`.
     #[inline]
     pub fn apply_erase_prefixes(&mut self, key: Key<'_>) {
         if self.deletions.ledger.has_erase_prefix(key.bytes) {
-            self.erase_key(key);
+            if self.deletions.denies_erase && !is_bug_planted("new_prefix_needs_no_right") {
+                self.refuse_request(WriteError::ErasureDenied);
+            } else {
+                self.erase_key(key);
+            }
         }
     }
 

@@ -65,6 +65,7 @@ impl Session {
         if let Some((write, user)) = command.write.as_ref().zip(self.user.as_mut()) {
             self.write_gate.forwarded_result = write.inherited;
             user.drop_erased_writes = command.drop_erased_writes;
+            user.denies_erase = command.denies_erase;
         }
     }
 

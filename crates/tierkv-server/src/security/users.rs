@@ -45,6 +45,8 @@ pub struct User {
     pub read_timeout: Option<Duration>,
     /// Every writing `EXEC` of this user needs a watch.
     pub require_watch: bool,
+    /// It lacks `allow_erase`. The owner of a forwarded write knows only this part of `rights`.
+    pub(crate) denies_erase: bool,
     /// `None` if the role alone decides.
     pub(crate) rights: Option<Arc<KeyRights>>,
     pub(crate) rate_limiter: Option<Arc<RateLimiter>>,
@@ -66,6 +68,7 @@ impl User {
             direct_writes: None,
             read_timeout: None,
             require_watch: false,
+            denies_erase: false,
             rights: None,
             rate_limiter: None,
             is_revoked: Arc::default(),

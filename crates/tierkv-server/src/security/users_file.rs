@@ -81,6 +81,7 @@ impl UserDefinition {
         user.split_transactions = self.split_transactions;
         user.require_watch = self.require_watch;
         user.drop_erased_writes = self.drop_erased_writes;
+        user.denies_erase = self.allow_erase == Some(false);
         user.direct_writes = self.direct_writes;
         user.rate_limiter = self.max_commands_per_second.map(|rate| RateLimiter::new(rate).into());
         for prefixes in self.read_prefixes.iter().chain(&self.write_prefixes) {

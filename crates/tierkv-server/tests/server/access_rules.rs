@@ -332,6 +332,27 @@ async fn user_without_allow_erase_erases_on_no_route() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn queued_delete_erases_only_with_allow_erase() {
+    for (bug, expected) in
+        [(None, "-ERR erase_prefixes"), (Some("new_prefix_needs_no_right"), "*[:0]")]
+    {
+        tierkv_runtime::instrument::plant_bug(bug);
+        let nodes: [_; 2] = create_deployment().start_nodes().await;
+        let mut clients = Vec::new();
+        // One node owns the key, and the other forwards the transaction.
+        for node in &nodes {
+            let mut client = connect_as(node, Port::Proxy, "keeper").await;
+            client.check_pipeline(&[("MULTI", "+OK"), ("DEL user:1", "+QUEUED")]).await;
+            clients.push(client);
+        }
+        set_erase_prefix(&nodes, "user:").await;
+        for mut client in clients {
+            client.check_pipeline(&[("EXEC", expected)]).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn reload_applies_new_rights_to_open_connections_and_transactions() {
     let [node] = create_deployment().start_nodes().await;
     let mut client = connect_as(&node, Port::Proxy, "b").await;

@@ -51,6 +51,7 @@ pub(crate) struct Part {
     pub request: StoredRequest,
     pub is_resp3: bool,
     pub drop_erased_writes: bool,
+    pub denies_erase: bool,
     /// It does not count against [`Limits::unaccepted_bytes`].
     pub is_accepted: bool,
     pub write: Option<Box<WriteState>>,

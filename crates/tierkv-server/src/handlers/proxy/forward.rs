@@ -159,6 +159,7 @@ impl Session {
             request: proxy.forwarder.requests.add_request(encoded, &self.worker.buffer_pool),
             is_resp3: self.protocol == tierkv_commands::Protocol::Resp3,
             drop_erased_writes: self.user.as_ref().is_some_and(|user| user.drop_erased_writes),
+            denies_erase: self.is_erase_denied(),
             is_accepted: false,
             write: (access.is_write()).then(|| {
                 Box::new(WriteState {
