@@ -23,4 +23,6 @@ Markers that nodes add were rejected: a copy's node could then lock the original
 ## Cost
 
 A pass makes three uploads and eight listings more, and fails at its end if the source takes no upload. Each node makes four listings after each pass.
-A bucket that was restored from an old copy counts as a copy, so its deletes get `INDETERMINATE` until `--forget`. A promotion could have ignored them.
+A bucket that was restored from an old copy counts as a copy until `repair --accept-rollback`. `--forget` on a copy at an equal address waits up to 45 s for a pass of the original.
+
+At first, `--forget` detached the backup from such a bucket. A model tester showed that a restored source then left the fence open, and its later deletes returned (0.3/promotion-check-1).

@@ -17,6 +17,8 @@ Only the source records the detachment. The backup's fence stays open, and `prom
 
 Each node keeps trying a former backup, and closes its fence as forgotten once it answers (Z10). `promote` also reads the source's record. Either evidence makes it refuse; `--accept-lost-deletes` proceeds as after a gap in every namespace.
 
+A second model tester found two flaws, which are fixed. Nodes skipped a fence that a failed promotion had closed (0.3/promotion-check-6). A source that was restored from before the backup counted as having forgotten it (0.3/promotion-check-3).
+
 The case remains if the source's nodes and bucket are gone before the backup returns. The backup then has the same bytes as if the source had been lost at the start of its outage, which is the case that a promotion exists for. `promote` names this risk whenever it cannot read the source.
 
 ## Cost

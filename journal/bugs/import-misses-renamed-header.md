@@ -15,7 +15,7 @@ The check for a second header required the same names, byte for byte.
 
 ## Fix
 
-A row stops the import if it has all names in any letter case, or the key column's name and one more. So does a row without a number that has text below a number, if its key is the key column's name, or it has two other names.
+A row stops the import if it has all names in any letter case, or the key column's name and one more. So does a row without a number that has text below a number, if its key is the key column's name, or if that text is one of two names in the row. A first version also stopped at `n/a` beside two names (0.3/promotion-check-5).
 A header with other names throughout has the bytes of a valid row, because cells have no declared type. Refusing all text below a number would stop at each `n/a`.
 
 ## Cost

@@ -23,7 +23,7 @@ Two designs were rejected. Journaling every row that a script reads would fail a
 
 The first fix checked only the keys that were read. A second tester showed that the retry of `if SET marker NX then DEL card` reads none with a ledger entry.
 
-A retry need not read the undeclared keys that its first attempt deleted. So such a call, without `ONCE`, adds a ledger entry for the digest of its text, keys and arguments. While that entry is in the gap, the same call gets `INDETERMINATE`, whatever it would write. See `tests/known_bugs/test_script_retries.py`. A call with other arguments is another request.
+A retry need not read the undeclared keys that its first attempt deleted. So such a call, without `ONCE`, adds a ledger entry for the digest of its text, keys and arguments. While that entry is in the gap, the same call gets `INDETERMINATE`, whatever it would write. See `tests/known_bugs/test_script_retries.py`. A call with other arguments is another request, and one that fails adds no entry (0.3/promotion-check-4).
 
 ## Cost
 

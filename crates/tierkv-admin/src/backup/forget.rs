@@ -3,18 +3,24 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
+use bytes::Bytes;
 use tierkv_engine::{
-    BackupConnector, UnknownSource, find_cluster_record, is_source_store, update_cluster_record,
+    BackupConnector, SourceMarkers, UnknownSource, find_cluster_record, is_source_store,
+    update_cluster_record,
 };
 use tierkv_format::ClusterRecord;
-use tierkv_format::backup::BackupLocation;
+use tierkv_format::backup::{BackupLocation, SourceMarker};
 use tierkv_store::{Store, StoreError};
+use tokio::time::{Instant, sleep};
 
-use super::objects::{delete_journal, has_namespaces, retry_step};
+use super::objects::{delete_journal, has_namespaces, retry_step, store_object};
 use crate::Admin;
 
 /// A promotion usually follows the loss of the source, so it waits only this long for its record.
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(5);
+/// It covers two passes of `backup --follow`.
+const OTHER_PASS_TIMEOUT: Duration = Duration::from_secs(45);
+const MARKER_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What the configuration of a bucket, or an operator, says about the destruction of a copy in it.
 #[derive(Clone, Debug)]
@@ -53,8 +59,10 @@ enum CopyState {
     UsedBySource {
         source_url: String,
     },
-    /// It has namespaces, and this bucket may be its source or a copy.
-    UnknownSource(UnknownSource),
+    /// It has namespaces, and its source does not answer.
+    UnknownSource(StoreError),
+    /// It has namespaces, and a later pass than this bucket, which may be its restored source or a copy.
+    Ahead,
 }
 
 impl Admin {
@@ -64,15 +72,38 @@ impl Admin {
         backup.iter().chain(former_stores).find(|location| location.url == url)
     }
 
-    /// Returns whether the source of this backup has forgotten it, or `None` if its record is unreadable.
+    /// Returns whether the source of this backup has forgotten it, or `None` if its record cannot show that.
     pub async fn is_forgotten_by_source(&self, connector: &dyn BackupConnector) -> Option<bool> {
         let source = self.cluster_record.source.as_ref()?;
         let read_record =
             async { find_cluster_record(&connector.connect_store(&self.env, source).await?).await };
         let record = tokio::time::timeout(SOURCE_TIMEOUT, read_record).await.ok()?.ok()??;
-        // Without a recorded endpoint, the source's URL can name this backup.
-        (record.is_same_cluster(&self.cluster_record) && record.source.is_none())
-            .then(|| record.backup.is_none_or(|backup| backup.id != source.id))
+        // A record that names the backup nowhere may be restored from before its start.
+        let is_this_backup = |location: &BackupLocation| location.id == source.id;
+        let is_forgotten = record.former_stores.iter().any(is_this_backup);
+        (is_forgotten || record.backup.iter().any(is_this_backup)).then_some(is_forgotten)
+    }
+
+    /// Keeps this bucket the source of its backup, although a rollback has removed its markers (Z9).
+    /// No backup has had a pass in each millisecond since 1970.
+    pub(crate) async fn renew_source_marker(&self) -> Result<()> {
+        let Some(backup) = &self.cluster_record.backup else { return Ok(()) };
+        let marker = SourceMarker::Pass(self.store.read_validated_time_ms().await?);
+        store_object(&self.store, &marker.get_key(backup.id), Bytes::from_static(b"marker")).await
+    }
+
+    /// Returns whether a pass of another bucket reaches the backup `id` in `store`, after this call began.
+    async fn wait_for_other_pass(&self, store: &Store, id: u64) -> Result<bool, StoreError> {
+        let read_markers = || SourceMarkers::read_markers(&self.store, store, id);
+        let (first, start_time) = (read_markers().await?.get_last_backup_pass(), Instant::now());
+        while start_time.elapsed() < OTHER_PASS_TIMEOUT {
+            sleep(MARKER_POLL_INTERVAL).await;
+            let markers = read_markers().await?;
+            if markers.get_last_backup_pass() > first && markers.is_own_store_outdated() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn has_backup(&self, id: u64) -> bool {
@@ -111,7 +142,15 @@ impl Admin {
             match self.find_foreign_state(connector, store, source).await {
                 Ok(None) => {}
                 Ok(Some(state)) if source.id == location.id => return Ok(state),
-                Err(error) if has_data => return Ok(CopyState::UnknownSource(error)),
+                Err(UnknownSource::Store(error)) if has_data => {
+                    return Ok(CopyState::UnknownSource(error));
+                }
+                Err(UnknownSource::Outdated) if has_data => {
+                    return Ok(match self.wait_for_other_pass(store, source.id).await? {
+                        true => CopyState::UsedBySource { source_url: source.url.clone() },
+                        false => CopyState::Ahead,
+                    });
+                }
                 _ => is_own_backup = false,
             }
         }
@@ -141,6 +180,11 @@ impl Admin {
         let outcome = match (state, evidence) {
             (Ok(CopyState::Present), _) => bail!(
                 "{url} still holds data, which later deletes would not reach; delete all its objects first"
+            ),
+            (Ok(CopyState::Ahead), _) => bail!(
+                "{url} still holds data, and has a later pass than this bucket. If this is a copy, repeat \
+                 the command while `tierkv backup --follow` runs on the original. If the cluster was \
+                 restored here, promote the backup, or delete all its objects first"
             ),
             (Ok(CopyState::Promoted), _) => {
                 bail!(

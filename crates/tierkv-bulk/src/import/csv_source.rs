@@ -116,25 +116,34 @@ fn is_number(cell: &[u8]) -> bool {
     str::from_utf8(cell).is_ok_and(|text| text.parse::<f64>().is_ok())
 }
 
-/// Returns whether `record` may be a header that renames most columns. It then has no number, text
-/// below a number of `previous_row`, and two names of `header`, or `key_name` as its key.
+/// Returns whether `record` may be a header that renames most columns. It then has no number. It has two
+/// names of `header`, one of them below a number of `previous_row`, or `key_name` as its key and any text there.
 fn is_renamed_header(
     record: &ByteRecord,
     previous_row: &ByteRecord,
     header: &ByteRecord,
     key_name: &str,
+    null_text: &[u8],
 ) -> bool {
+    let is_text = |cell: &[u8]| !cell.is_empty() && cell != null_text;
+    let is_name = |cell: &[u8]| {
+        is_text(cell) && list_names(header).any(|name| cell.eq_ignore_ascii_case(name))
+    };
     let is_key_name = |(name, cell): (&[u8], &[u8])| {
         name == key_name.as_bytes() && cell.eq_ignore_ascii_case(name)
     };
-    let is_in_record = |name: &&[u8]| {
-        !name.is_empty() && list_names(record).any(|cell| cell.eq_ignore_ascii_case(name))
+    let has_below_number = |is_selected: &dyn Fn(&[u8]) -> bool| {
+        let mut cells = list_names(record).zip(list_names(previous_row));
+        cells.any(|(cell, above)| is_number(above) && is_selected(cell))
     };
-    let is_below_number = |(cell, above): (&[u8], &[u8])| !cell.is_empty() && is_number(above);
     !list_names(record).any(is_number)
-        && list_names(record).zip(list_names(previous_row)).any(is_below_number)
-        && (list_names(header).zip(list_names(record)).any(is_key_name)
-            || list_names(header).filter(is_in_record).nth(1).is_some())
+        && match list_names(header).zip(list_names(record)).any(is_key_name) {
+            true => has_below_number(&is_text),
+            false => {
+                has_below_number(&is_name)
+                    && list_names(record).filter(|cell| is_name(cell)).nth(1).is_some()
+            }
+        }
         && !list_names(record).eq(list_names(header))
 }
 
@@ -269,7 +278,7 @@ pub fn read_csv(
         // Skipping it would put the values of all later rows into the wrong fields.
         ensure!(
             !(is_other_header(&record, header, key_name)
-                || is_renamed_header(&record, &previous_row, header, key_name))
+                || is_renamed_header(&record, &previous_row, header, key_name, null_text))
                 || (options.accept_header_permutations && !text.starts_with(BYTE_ORDER_MARK)),
             "line {line}: the row is a header with another order or other names of the columns; \
              pass joined files one by one, or --accept-header-permutations if the row is data"

@@ -26,7 +26,7 @@ pub(super) struct FormerStore {
 }
 
 impl FormerStore {
-    /// Returns once the store has answered, and has no open fence of this bucket's backup.
+    /// Returns once the store has answered, and is no unpromoted backup of this bucket, or is marked as forgotten.
     pub async fn close_fence(self) {
         let mut backoff = Backoff::new(MAX_RETRY_DELAY);
         while !is_bug_planted("forgotten_backup_stays_open")
@@ -44,16 +44,17 @@ impl FormerStore {
             return Ok(true);
         };
         let parse = |object: &Object| BackupFence::from_bytes(&object.bytes).ok();
-        let condition =
-            match read_unless_absent(&store, FENCE_KEY, |object| parse(object).is_some()).await? {
-                Download::Intact(object) if parse(&object).is_some_and(|fence| fence.is_closed) => {
-                    return Ok(true);
-                }
-                Download::Intact(object) | Download::Invalid(object) => {
-                    Condition::IfMatch(object.etag)
-                }
-                Download::NotFound => Condition::IfAbsent,
-            };
+        let condition = match read_unless_absent(&store, FENCE_KEY, |object| {
+            parse(object).is_some()
+        })
+        .await?
+        {
+            Download::Intact(object) if parse(&object).is_some_and(|fence| fence.is_forgotten) => {
+                return Ok(true);
+            }
+            Download::Intact(object) | Download::Invalid(object) => Condition::IfMatch(object.etag),
+            Download::NotFound => Condition::IfAbsent,
+        };
         // A copy of the source must leave the original's backup open.
         match is_source_store(&self.env, &self.own_store, &store, &*self.connector, &source).await {
             Ok(true) => {}

@@ -47,6 +47,10 @@ impl<'a> SourceMarkers<'a> {
             && !is_bug_planted("outdated_copy_is_source")
     }
 
+    pub fn get_last_backup_pass(&self) -> u64 {
+        find_last_pass(&self.backup_markers)
+    }
+
     fn get_own_address(&self) -> SourceMarker {
         SourceMarker::for_address(&self.own_store.get_location())
     }

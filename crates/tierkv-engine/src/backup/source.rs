@@ -1,6 +1,7 @@
 //! Distinguishes the source of a backup from a copy of that bucket, which has the same IDs (Z9).
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tierkv_format::ClusterRecord;
@@ -10,8 +11,12 @@ use tierkv_runtime::Env;
 use tierkv_store::{
     Backend, Download, ListedName, Object, Priority, Store, StoreConfig, StoreError,
 };
+use tokio::time::timeout;
 
 use super::markers::SourceMarkers;
+
+/// A process with a confirmed address waits only this long for the recorded endpoint.
+const CONFIRMED_PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The reason why a bucket may be the source of a backup, or a copy of it.
 #[derive(Debug, thiserror::Error)]
@@ -89,11 +94,17 @@ pub async fn is_source_store(
     }
     let markers = SourceMarkers::read_markers(own_store, backup_store, source.id).await?;
     let mut result = Ok(true);
-    if source.endpoint.is_some() && !markers.is_address_confirmed() {
+    if source.endpoint.is_some() {
         let source_store = connector.connect_store(env, source).await?;
         if source_store.get_location() != own_store.get_location() {
-            markers.request_confirmation().await?;
-            result = is_same_store(env, own_store, &source_store).await;
+            let probe = probe_source_store(env, own_store, &source_store);
+            result = if markers.is_address_confirmed() {
+                // The address may name another server by now, which only the source can show.
+                Ok(!matches!(timeout(CONFIRMED_PROBE_TIMEOUT, probe).await, Ok(Ok(Some(false)))))
+            } else {
+                markers.request_confirmation().await?;
+                probe.await.map(|is_same| is_same == Some(true))
+            };
         }
     }
     // One address can name different servers in two networks.
@@ -103,20 +114,21 @@ pub async fn is_source_store(
     Ok(result?)
 }
 
-/// Two endpoints can name one server, so only an object that appears at both shows that.
-async fn is_same_store(
+/// Returns whether the two stores are one, or `None` if `source_store` has no cluster. Two endpoints can
+/// name one server, so only an object that appears at both shows that.
+async fn probe_source_store(
     env: &Env,
     own_store: &Store,
     source_store: &Store,
-) -> Result<bool, StoreError> {
+) -> Result<Option<bool>, StoreError> {
     // An endpoint that does not answer must not leave one probe object for each attempt.
     if find_cluster_record(source_store).await?.is_none() {
-        return Ok(false);
+        return Ok(None);
     }
     let key = format!("probe/source-{:016x}", env.next_u64());
     let probe = async {
         own_store.create(&key, Bytes::from_static(b"probe"), Priority::Commit).await?;
-        Ok(read_unless_absent(source_store, &key, |_| true).await? != Download::NotFound)
+        Ok(Some(read_unless_absent(source_store, &key, |_| true).await? != Download::NotFound))
     };
     let result = probe.await;
     // The object has no data, so a failed deletion is harmless.

@@ -68,8 +68,14 @@ impl Transaction<'_> {
         }
     }
 
-    pub fn finish_script_call(&mut self) {
-        self.script_reads.declared_positions = None;
+    /// A call that `is_rolled_back` has deleted nothing.
+    pub fn finish_script_call(&mut self, is_rolled_back: bool) {
+        let ScriptReads { calls, declared_positions, .. } = &mut self.script_reads;
+        if let Some((_, (_, has_undeclared_delete))) =
+            declared_positions.take().zip(calls.last_mut())
+        {
+            *has_undeclared_delete &= !is_rolled_back;
+        }
     }
 
     /// Call it for each key that a script reads, if that script may write.

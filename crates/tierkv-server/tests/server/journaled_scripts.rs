@@ -85,3 +85,18 @@ async fn only_the_same_call_with_an_undeclared_delete_waits_for_the_next_pass() 
     sleep(Duration::from_secs(5)).await;
     assert_eq!(node.connect().call(&undeclared).await, ":0");
 }
+
+#[tokio::test(start_paused = true)]
+async fn failed_call_with_an_undeclared_delete_does_not_delay_its_repeat() {
+    const CALL: &str =
+        "EVAL return(redis.call('INCR',KEYS[1])~=(1)or(redis.call('DEL','k')+{})) 1 {k}a";
+    let pair = BucketPair::new(Env::for_test(1));
+    let [node] = pair.source.start_nodes().await;
+    pair.run_pass().await.unwrap();
+    assert!(node.connect().call(CALL).await.starts_with("-ERR"));
+    assert_eq!(node.connect().call("SET {k}a 1").await, "+OK");
+    node.cluster.shut_down().await;
+    let node = pair.source.start_node(1).await;
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(node.connect().call(CALL).await, ":1");
+}

@@ -356,7 +356,7 @@ pub async fn run_promote(args: PromoteArgs) -> Result<()> {
     // If the backup was unreachable until the old cluster ended, neither can show a `--forget`.
     if record.source.is_some() && !args.cutover && is_forgotten.is_none() {
         print_line(
-            "The old bucket is unreadable. If its cluster ran `tierkv backup --forget` for this backup, all its later deletes and \
+            "The old bucket does not show this backup. If its cluster ran `tierkv backup --forget` for this backup, all its later deletes and \
              erasures are missing. In that case, repeat them before clients connect.",
         )?;
     }

@@ -80,7 +80,7 @@ fn print_summary(summary: &RestoreSummary, is_applied: bool) -> Result<()> {
         ),
         (
             KeyOutcome::Trimmed,
-            "are left, because the members that a large trim has removed are unknown.",
+            "are left, because it is unknown what a large trim, or a write just before a promotion, has removed.",
         ),
         (
             KeyOutcome::Ambiguous,

@@ -182,7 +182,7 @@ impl<'a> ScriptRunner<'a> {
         self.budget.add_steps(savepoint.get_key_count() as u64 * SAVEPOINT_STEPS_PER_KEY);
         let outcome =
             self.run_call(step.command, step.arguments.view(), Keys::Queued(keyspace), writer);
-        keyspace.transaction.finish_script_call();
+        keyspace.transaction.finish_script_call(outcome == Outcome::Failed);
         if outcome == Outcome::Failed && !is_bug_planted("failed_script_keeps_writes") {
             record_probe("server.script_rolled_back");
             keyspace.transaction.roll_back(savepoint);

@@ -100,6 +100,25 @@ fn second_endpoint_of_the_source_uses_the_backup() {
 }
 
 #[test]
+fn copy_at_a_confirmed_address_is_refused_while_the_source_answers() {
+    let (mut cluster, target) = (Cluster::start(1, 1, ""), start_backup_store());
+    run_to_success(&mut create_backup_command(&cluster, &target));
+    cluster.stop_node(0);
+    let store = copy_bucket(&cluster, "s3://bucket/cluster");
+    let record = tierkv_format::ClusterRecord::from_bytes(&target.read_object("cluster").unwrap());
+    // The address led to the source when a pass confirmed it.
+    let address = format!("{}/bucket/cluster/", store.launcher.endpoint);
+    let marker = tierkv_format::backup::SourceMarker::for_address(&address);
+    target.write_object(&marker.get_key(record.unwrap().source.unwrap().id), "marker".into());
+    let copy = Cluster::start_on_store(store, 1, cluster.flags.clone());
+    let error = run_to_error(&mut create_backup_command(&copy, &target));
+    assert!(error.contains("--store is a copy of that"), "{error}");
+    // The marker counts once the recorded endpoint does not answer.
+    cluster.store.set_faults(json!([{"fault": "unavailable"}]));
+    run_to_success(&mut create_backup_command(&copy, &target));
+}
+
+#[test]
 fn recorded_endpoint_that_does_not_answer_is_replaced_only_on_request() {
     let (mut cluster, target) = (Cluster::start(1, 1, ""), start_backup_store());
     run_to_success(&mut create_backup_command(&cluster, &target));

@@ -179,3 +179,12 @@ fn permutation_of_the_header_is_imported_only_with_its_option() {
     assert_eq!(fixture.run_import(&arguments), format_summary(2, 0, 0));
     fixture.assert_hash("1", "1=0");
 }
+
+#[test]
+fn row_whose_values_name_columns_is_data() {
+    let fixture = Fixture::start();
+    let rows =
+        "a,email,phone,a@b,1,10115\nb,email,phone,c@d,n/a,SW1A\nc,,,,2,1\nkey,,,,NULL,NULL\n";
+    fixture.write_file("rows.csv", format!("key,preferred,fallback,email,phone,postcode\n{rows}"));
+    assert_eq!(fixture.run_import("rows.csv --null NULL"), format_summary(4, 0, 0));
+}

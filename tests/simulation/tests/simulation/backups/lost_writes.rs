@@ -5,8 +5,9 @@ use tierkv_admin::{KeyOutcome, RepairOptions};
 use super::*;
 
 fn list_data_keys(world: &World) -> Vec<String> {
-    let is_data =
-        |key: &String| matches!(key.split('/').nth(1), Some("manifest" | "log" | "table"));
+    let is_data = |key: &String| {
+        matches!(key.split('/').nth(1), Some("manifest" | "log" | "table" | "source"))
+    };
     world.backend.list_keys("").into_iter().filter(is_data).collect()
 }
 
@@ -18,6 +19,8 @@ async fn roll_back_deletes(world: &Arc<World>) -> Client {
     sleep(SECOND).await;
     let read_object = |key: String| (world.backend.read_object(&key).unwrap().bytes, key);
     let old_objects = Vec::from_iter(list_data_keys(world).into_iter().map(read_object));
+    // The rollback loses the markers of this pass, which copies no further batch.
+    run_one_pass(world).await.unwrap();
     for _ in 0..5 {
         run_commands(&mut client, "HDEL key note").await;
     }
