@@ -16,6 +16,7 @@ Such a source uses batch numbers again, and the backup orders everything by them
 ## Fix
 
 A pass replaces a copy by one of another epoch only if the source has every batch of the listed journal (Z2). A journal in which a later epoch repeats a batch or drop number counts as one with a gap (Z11), so `verify` and `promote` refuse it.
+At first that missed a lost drop once a pass had copied later batches (0.3/promotion-check-7); see `promotion_refuses_two_drops_with_one_number`.
 
 Closing the fence in the repair was rejected: every delete of the cluster would fail until the operator ends the backup.
 

@@ -153,6 +153,23 @@ def test_node_without_the_recorded_endpoint_acknowledges_deletes_after_a_pass(
         deployment.start_nodes()
 
 
+@pytest.mark.known_bug("0.3/backup-check-3")
+def test_known_bug_node_without_the_recorded_endpoint_acknowledges_deletes(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    source, backup = start_stand_in(deployment, "source"), start_stand_in(deployment, "backup")
+    select_source(deployment, source)
+    deployment.initialize_store(1)
+    run_pass(deployment, backup)
+    source.stop_process()
+    source = start_stand_in(deployment, "source", None if has_trigger else source.port)
+    select_source(deployment, source)
+    deployment.start_nodes()
+    deployment.retry_commands([("SET", "key", "value")])
+    is_acknowledged = holds_within(lambda: deployment.try_commands([("DEL", "key")]), 30)
+    check_promise(is_acknowledged, "no delete is acknowledged")
+
+
 def check_late_script_upload(deployment: Deployment, has_trigger: bool, flag: str) -> None:
     _, backup = start_with_backup(deployment)
     [digest] = deployment.retry_commands([("SCRIPT", "LOAD", "return 'flushed'")])

@@ -37,8 +37,8 @@ pub(super) struct SectionChain {
     named: BTreeSet<Version>,
     /// The first and last batch of each epoch.
     batch_ranges: BTreeMap<u64, (u64, u64)>,
-    /// The number and batch of each drop.
-    drops: BTreeSet<(u64, u64)>,
+    /// The number, batch and job ID of each drop.
+    drops: BTreeSet<(u64, u64, u64)>,
 }
 
 impl SectionChain {
@@ -49,7 +49,9 @@ impl SectionChain {
             let (first, last) = self.batch_ranges.entry(section.epoch).or_insert((batch, batch));
             (*first, *last) = (batch.min(*first), batch.max(*last));
         }
-        self.drops.extend(section.dropped_prefixes.iter().map(|each| (each.number, each.batch)));
+        self.drops.extend(
+            section.dropped_prefixes.iter().map(|each| (each.number, each.batch, each.job_id)),
+        );
     }
 
     /// Returns the first version of each epoch that uses a batch or drop number again. Only a source that
@@ -62,8 +64,12 @@ impl SectionChain {
             }
             used_batch = used_batch.max(*last);
         }
-        let mut used_number = copy.tree.get_drop_number();
-        for (number, batch) in self.drops.iter().filter(|(_, batch)| *batch > copy.last_batch) {
+        let copied_number = copy.tree.get_drop_number();
+        let is_later = |(number, batch, _): &&(u64, u64, u64)| {
+            *number > copied_number || *batch > copy.last_batch
+        };
+        let mut used_number = copied_number;
+        for (number, batch, _) in self.drops.iter().filter(is_later) {
             versions.extend((*number <= used_number).then_some((copy.epoch, *batch)));
             used_number = used_number.max(*number);
         }

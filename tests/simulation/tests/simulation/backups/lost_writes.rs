@@ -11,8 +11,12 @@ fn list_data_keys(world: &World) -> Vec<String> {
     world.backend.list_keys("").into_iter().filter(is_data).collect()
 }
 
-/// Runs a pass, loses five later HDELs in an accepted rollback, and starts the node again.
 async fn roll_back_deletes(world: &Arc<World>) -> Client {
+    roll_back_commands(world, "HDEL key note").await
+}
+
+/// Runs a pass, loses five later runs of `command` in an accepted rollback, and starts the node again.
+async fn roll_back_commands(world: &Arc<World>, command: &str) -> Client {
     let (mut client, tool) = start_cluster(world).await;
     run_commands(&mut client, "HSET key holder 1 note 1").await;
     run_one_pass(world).await.unwrap();
@@ -22,7 +26,7 @@ async fn roll_back_deletes(world: &Arc<World>) -> Client {
     // The rollback loses the markers of this pass, which copies no further batch.
     run_one_pass(world).await.unwrap();
     for _ in 0..5 {
-        run_commands(&mut client, "HDEL key note").await;
+        run_commands(&mut client, command).await;
     }
     world.shut_down_node(0).await;
     world.monitor.disable();
@@ -32,7 +36,8 @@ async fn roll_back_deletes(world: &Arc<World>) -> Client {
     old_objects.into_iter().for_each(|(bytes, key)| world.backend.write_object(&key, bytes));
     let repair = async {
         let options = RepairOptions { accepts_rollback: true, ..RepairOptions::default() };
-        tool.admin.apply_repair(&tool.admin.plan_repair(options).await?).await
+        let admin = Admin::open(world.env.clone(), tool.admin.store.clone()).await?;
+        admin.apply_repair(&admin.plan_repair(options).await?).await
     };
     SendWrapper::new(repair).await.unwrap();
     world.start_node(0);
@@ -143,5 +148,21 @@ fn repair_of_a_backup_hides_no_batch_of_its_journal() {
         };
         SendWrapper::new(repair).await.unwrap();
         check_promotion(&world, &[("EXISTS flushed", Reply::Integer(0))]).await;
+    });
+}
+
+#[test]
+fn promotion_refuses_two_drops_with_one_number() {
+    let parameters = create_single_namespace_parameters();
+    check_rule("promotion_accepts_reused_batches", parameters, |world| async move {
+        let mut client = roll_back_commands(&world, "TIERKV INGEST DROP 0 1 97 58").await;
+        for index in 0..20 {
+            run_commands(&mut client, &format!("SET t:{index} 1")).await;
+        }
+        // It replaces the copy, and keeps the journal object of the lost drop.
+        run_one_pass(&world).await.unwrap_err();
+        run_commands(&mut client, "TIERKV INGEST DROP 0 2 116 58").await;
+        let error = promote_backup(&world).await.unwrap_err();
+        assert!(error.to_string().contains("a repair that lost writes"), "{error:#}");
     });
 }
