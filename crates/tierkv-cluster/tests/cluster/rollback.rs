@@ -290,6 +290,41 @@ async fn cluster_that_refuses_an_old_copy_keeps_the_logs_of_its_streams() {
     }
 }
 
+/// Returns whether the current bucket is served again after running owners have got writes on a copy
+/// whose namespace manifests are current, and whose stream manifests are not.
+async fn is_current_bucket_served_after_writes_on_a_copy() -> bool {
+    let mut cluster = TestCluster::create(1, 9).await;
+    cluster.engine_config.min_stream_namespace_count = 2;
+    cluster.start_nodes(0..3).await;
+    for counter in 1..=3 {
+        cluster.execute_everywhere(0, Request::Increment, Some(counter)).await;
+        sleep(5 * SECOND).await;
+    }
+    cluster.execute_everywhere(0, Request::Increment, Some(4)).await;
+    let old_objects = cluster.copy_bucket();
+    for counter in 5..=7 {
+        cluster.execute_everywhere(0, Request::Increment, Some(counter)).await;
+    }
+    let current_objects = cluster.copy_bucket();
+    cluster.restore_bucket(old_objects);
+    join_all((0..9).map(|namespace| cluster.follow_redirects(0, namespace, Request::Increment)))
+        .await;
+    sleep(2 * SECOND).await;
+    cluster.restore_bucket(current_objects);
+    sleep(20 * SECOND).await;
+    let writes = (0..9).map(|namespace| cluster.follow_redirects(0, namespace, Request::Increment));
+    join_all(writes).await.iter().all(|reply| *reply == Reply::Value(Some(8)))
+}
+
+#[tokio::test(start_paused = true)]
+async fn owners_commit_nothing_on_an_old_copy_of_their_stream() {
+    assert!(is_current_bucket_served_after_writes_on_a_copy().await);
+    if cfg!(debug_assertions) {
+        tierkv_runtime::instrument::plant_bug(Some("old_stream_head_is_seal"));
+        assert!(!is_current_bucket_served_after_writes_on_a_copy().await);
+    }
+}
+
 /// Returns a cluster without nodes on another store, which has the objects of `original`. The two
 /// share the network, and the disk of node 2.
 async fn create_copy(original: &TestCluster, objects: Vec<(String, Bytes)>) -> TestCluster {

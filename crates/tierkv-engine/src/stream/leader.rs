@@ -25,6 +25,15 @@ const MIN_DELETION_INTERVAL: Duration = Duration::from_millis(100);
 
 type StreamHead = Head<StreamManifest>;
 
+/// Why the head of a stream is not its leader's.
+#[derive(Clone, Copy, PartialEq)]
+enum ForeignHead {
+    /// Another process has sealed it, or one object is lost and may have been a seal.
+    Sealed,
+    /// Both objects are intact and older than the leader's manifest, so the bucket is an old copy.
+    RolledBack,
+}
+
 pub(super) async fn run_leader(engine: Arc<Engine>) {
     let stream = StreamId::new(engine.env.next_u64());
     let mut backoff = Backoff::new(Duration::from_secs(5));
@@ -41,8 +50,15 @@ pub(super) async fn run_leader(engine: Arc<Engine>) {
         abort_signal.run_until_cancelled(run_commits(&engine, &mut driver, &mut head)).await;
     let mut members = driver.into_source();
     if matches!(result, Some(Err(_))) && !abort_signal.is_cancelled() {
-        record_probe("engine.leader_finds_seal");
-        members.retire_stream("another process sealed it");
+        if result == Some(Err(ForeignHead::RolledBack)) {
+            record_probe("engine.leader_finds_rollback");
+            members.retire_stream("its manifests were restored from an old copy");
+            // A detach would commit on that copy, and the guard would then refuse the current bucket.
+            members.fence_members();
+        } else {
+            record_probe("engine.leader_finds_seal");
+            members.retire_stream("another process sealed it");
+        }
         members.end_memberships();
     } else {
         // After every other cause, the stream is already retired.
@@ -96,12 +112,12 @@ async fn create_stream(engine: &Engine, stream: StreamId) -> Result<StreamHead, 
     read_pair_head(&engine.store, stream).await
 }
 
-/// Returns once the stream is retired, or `Fenced` if another process has sealed it.
+/// Returns once the stream is retired, or fails if its head is not this leader's.
 async fn run_commits(
     engine: &Arc<Engine>,
     driver: &mut Driver<Members>,
     head: &mut StreamHead,
-) -> Result<(), EngineError> {
+) -> Result<(), ForeignHead> {
     let (unnamed_logs, receiver) = mpsc::unbounded_channel();
     let _deletions = engine.env.spawn(TaskClass::Control, delete_logs(engine.clone(), receiver));
     // A lost manifest may have been a seal, so the stream takes no further batch (M6).
@@ -136,7 +152,7 @@ async fn run_commits(
             engine.confirm_stream_commit(&namespaces).await;
             engine.confirm_marks(&namespaces).await;
             namespaces.iter().for_each(|namespace| namespace.fence_if_time_was_outdated());
-            Ok::<_, EngineError>(new_head)
+            Ok::<_, ForeignHead>(new_head)
         };
         let new_head = driver.upload_during(swap).await?;
         let former = std::mem::replace(head, new_head);
@@ -171,7 +187,7 @@ async fn swap_stream(
     proposal: StreamManifest,
     embedded_log: Option<&mut SharedLog>,
     check: &LostParentCheck<'_>,
-) -> Result<StreamHead, EngineError> {
+) -> Result<StreamHead, ForeignHead> {
     let Some(log) = embedded_log else {
         return swap_once(engine, &engine.store, parent, proposal, check).await;
     };
@@ -200,10 +216,15 @@ async fn swap_once(
     parent: &StreamHead,
     proposal: StreamManifest,
     check: &LostParentCheck<'_>,
-) -> Result<StreamHead, EngineError> {
-    let head = swap_pair_in(engine, store, parent, proposal, Some(check))
-        .await
-        .map_err(|_| EngineError::Fenced)?;
+) -> Result<StreamHead, ForeignHead> {
+    let classify_head = |found: StreamHead| {
+        let is_rolled_back = found.manifest.sequence < parent.manifest.sequence
+            && found.other.manifest.is_some()
+            && !is_bug_planted("old_stream_head_is_seal");
+        if is_rolled_back { ForeignHead::RolledBack } else { ForeignHead::Sealed }
+    };
+    let head =
+        swap_pair_in(engine, store, parent, proposal, Some(check)).await.map_err(classify_head)?;
     engine.counters.swaps_total.inc();
     engine.counters.stream_swaps_total.inc();
     Ok(head)

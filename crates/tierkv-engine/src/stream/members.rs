@@ -163,6 +163,10 @@ impl Members {
         }
     }
 
+    pub fn fence_members(&self) {
+        self.members.values().for_each(|member| member.membership.namespace.fence());
+    }
+
     /// Ends every membership of the retired stream, and makes its batches leave it. No swap may be
     /// unresolved.
     pub fn end_memberships(mut self) {
