@@ -15,7 +15,7 @@ use tierkv_store::Method;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::context::HealthContext;
-use crate::membership::get_registration_key;
+use crate::membership::{Member, get_registration_key};
 use crate::transport::{Attempts, Body};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -25,8 +25,14 @@ const STALL_THRESHOLD: Duration = Duration::from_millis(150);
 const OVERLOADED_STALL_THRESHOLD: Duration = Duration::from_secs(10);
 /// In a cluster of three, one witness may have lost the store too. The other decides after this long.
 const SINGLE_WITNESS_STALL_THRESHOLD: Duration = Duration::from_secs(1);
+/// In a larger cluster, all witnesses may have lost it. Any one storage node decides after this long.
+const SINGLE_PEER_STALL_THRESHOLD: Duration = Duration::from_secs(3);
+/// The random storage nodes that are then asked beside the witnesses.
+const FURTHER_PEER_COUNT: usize = 3;
 /// The number of consecutive rounds in which the witnesses must reach the store.
 const ROUND_COUNT: usize = 4;
+/// The same if one of more than two peers decides.
+const SINGLE_PEER_ROUND_COUNT: usize = 10;
 /// A round lasts this long, or twice as long as the witnesses needed if that is more.
 const MIN_ROUND_DURATION: Duration = Duration::from_millis(120);
 const PROBES_PER_ROUND: usize = 2;
@@ -89,11 +95,14 @@ async fn compare_with_witnesses(
     method: Method,
     unanswered_since: Option<Instant>,
 ) -> ComparisonResult {
-    if context.placement.get_layout().witnesses.is_empty() {
+    let (mut peers, required_count) = choose_peers(context, unanswered_since);
+    if peers.is_empty() {
         return ComparisonResult::Outage;
     }
+    let round_count =
+        if required_count == 1 && peers.len() > 2 { SINGLE_PEER_ROUND_COUNT } else { ROUND_COUNT };
     // The first round asks no witness: usually one request was slow, and a probe is answered.
-    for round in 0..=ROUND_COUNT {
+    for round in 0..=round_count {
         let start_time = Instant::now();
         for _ in 0..if round == 0 { 1 } else { PROBES_PER_ROUND } {
             let probe = probe_store(context.clone(), method, PROBE_TIMEOUT);
@@ -101,7 +110,8 @@ async fn compare_with_witnesses(
                 probe.await;
             });
         }
-        let are_witnesses_answered = round == 0 || ask_witnesses(context, method).await;
+        let are_witnesses_answered =
+            round == 0 || ask_peers(context, method, &mut peers, required_count).await;
         if are_witnesses_answered {
             sleep_until(start_time + MIN_ROUND_DURATION.max(2 * start_time.elapsed())).await;
         }
@@ -114,20 +124,51 @@ async fn compare_with_witnesses(
     ComparisonResult::OnlyThisNode
 }
 
-/// Returns whether the store answers two witnesses, or the only one. After a long stall, one
-/// of two suffices.
-async fn ask_witnesses(context: &HealthContext, method: Method) -> bool {
-    let witnesses = context.placement.get_layout().witnesses.clone();
+/// Returns the nodes to ask, and how many of them the store must answer: two witnesses, or the only one.
+/// After a long stall, one storage node suffices.
+fn choose_peers(
+    context: &HealthContext,
+    unanswered_since: Option<Instant>,
+) -> (Vec<Arc<Member>>, usize) {
+    let mut peers = context.placement.get_layout().witnesses.clone();
+    let mut others = context.membership.list_peers(|peer| peer.is_live() && !peer.is_entry_only);
+    let threshold = match others.len() {
+        0..=2 => SINGLE_WITNESS_STALL_THRESHOLD,
+        _ => SINGLE_PEER_STALL_THRESHOLD,
+    };
+    if peers.is_empty() || unanswered_since.is_none_or(|time| time.elapsed() < threshold) {
+        let required_count = peers.len().min(2);
+        return (peers, required_count);
+    }
+    others.retain(|other| other.is_eligible() && peers.iter().all(|peer| peer.key != other.key));
+    peers.extend(context.node.sample(others, FURTHER_PEER_COUNT));
+    (peers, 1)
+}
+
+/// Returns whether the store answers `required_count` of `peers`. If that is one, only this peer remains
+/// for the next round: a store that fails most requests of every node would answer one of many by chance.
+async fn ask_peers(
+    context: &HealthContext,
+    method: Method,
+    peers: &mut Vec<Arc<Member>>,
+    required_count: usize,
+) -> bool {
     let request = if method == Method::Put { Body::CheckUpload(()) } else { Body::CheckStore(()) };
-    let checks: FuturesUnordered<_> = (witnesses.iter())
-        .map(|witness| context.transport.get_outcome(witness, request.clone(), WITNESS_ATTEMPTS))
-        .collect();
-    let stall_start = context.node.store.get_unanswered_since(method);
-    let is_one_enough = context.placement.get_layout().live_count <= 3
-        && stall_start.is_some_and(|time| time.elapsed() >= SINGLE_WITNESS_STALL_THRESHOLD);
-    let required_count = if is_one_enough { 1 } else { witnesses.len().clamp(1, 2) };
-    let successes = checks.filter(|outcome| std::future::ready(*outcome == Some(true)));
-    successes.take(required_count).count().await == required_count
+    let checks = FuturesUnordered::new();
+    for peer in peers.clone() {
+        let request = request.clone();
+        checks.push(async move {
+            let outcome = context.transport.get_outcome(&peer, request, WITNESS_ATTEMPTS).await;
+            (outcome == Some(true)).then_some(peer)
+        });
+    }
+    let answered: Vec<_> =
+        checks.filter_map(std::future::ready).take(required_count).collect().await;
+    let is_answered = answered.len() == required_count;
+    if required_count == 1 {
+        *peers = answered;
+    }
+    is_answered
 }
 
 /// A witness's part: returns whether the store answers it promptly.

@@ -1,13 +1,15 @@
 //! Store faults under a write load, for one node and for all.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use tierkv_cluster::NodeState;
 use tierkv_store::{Fault, FaultRule, Method};
 use tokio::time::{Instant, sleep};
 
 use crate::client::{Reply, Request};
-use crate::harness::{SECOND, TestCluster, wait_until};
+use crate::harness::{SECOND, TestCluster, TestNode, wait_until};
 
 /// Runs `future` while each of `node_indexes` gets a write for one of its namespaces every 50 ms.
 async fn run_with_writes<T>(
@@ -133,4 +135,46 @@ async fn zone_that_loses_the_store_fails_over_within_six_seconds() {
     let duration = run_with_writes(&cluster, 0..6, failover).await;
     println!("failover time: {duration:?}");
     assert!(duration <= 6 * SECOND);
+}
+
+#[tokio::test(start_paused = true)]
+async fn majority_that_loses_the_store_fails_over() {
+    // The last node is entry-only in the first case.
+    for (node_count, lost_count, limit_seconds) in [(4, 2, 6), (4, 3, 8), (9, 6, 30)] {
+        let mut cluster = TestCluster::create(1, 18).await;
+        if lost_count == 2 {
+            cluster.configure_node = |index, config| config.entry_only = index == 3;
+        }
+        cluster.start_nodes(0..node_count).await;
+        (0..lost_count).for_each(|index| cluster.cut_off_store(index));
+        let count_owned = |index| cluster.list_owned_namespaces(index).len();
+        let failover = wait_until("the failover", || {
+            (lost_count..node_count).map(count_owned).sum::<usize>() == 18
+        });
+        let duration = run_with_writes(&cluster, 0..lost_count, failover).await;
+        assert!(
+            duration <= limit_seconds * SECOND,
+            "{lost_count} of {node_count} nodes: {duration:?}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn store_that_fails_most_requests_of_every_node_is_lost_to_none() {
+    let cluster = TestCluster::start(1, 12).await;
+    let has_lost_store = |node: &Arc<TestNode>| {
+        node.cluster
+            .get_topology()
+            .nodes
+            .iter()
+            .any(|node| node.state == NodeState::StoreUnreachable)
+    };
+    for probability in [0.8, 0.9, 0.97] {
+        let rule = FaultRule::new(Fault::Unavailable).with_probability(probability);
+        cluster.backend.set_faults([rule]);
+        for _ in 0..300 {
+            run_with_writes(&cluster, 0..12, sleep(SECOND / 10)).await;
+            assert!(!cluster.list_running_nodes().iter().any(has_lost_store), "{probability}");
+        }
+    }
 }
