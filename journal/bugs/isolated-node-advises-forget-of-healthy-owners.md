@@ -1,9 +1,9 @@
-# A node that is cut off with an entry-only node advises `node forget` for healthy owners
+# A node that was cut off with an entry-only node advised `node forget` for healthy owners
 
 - ID: 0.3/final-check-6
-- State: open; a side effect of the fix of [failover beside dead entry-only nodes](dead-entry-nodes-prevent-failover.md)
+- State: fixed; a side effect of the fix of [failover beside dead entry-only nodes](dead-entry-nodes-prevent-failover.md)
 - Found by: an independent model tester of the fixes
-- Test: the expected failure `test_known_bug_node_that_reaches_only_an_entry_node_advises_no_forget` in `tests/known_bugs/test_partitions.py`
+- Test: `node_that_reaches_only_an_entry_only_node_names_no_running_owner_as_unreachable` in `crates/tierkv-cluster/tests/cluster/failover.rs`; `tests/known_bugs/test_partitions.py`
 
 ## Symptom
 
@@ -15,4 +15,8 @@ The node waits 450 ms for an answer to its challenge. The majority polls every 5
 
 ## Fix
 
-Not tried. Before `node forget`, check that the named node has stopped.
+A node that reaches no storage node uses the short wait only in a cluster of up to eight, where its own failure makes the others poll quickly (P3).
+
+## Cost
+
+The last of nine or more storage nodes waits 3 s before it takes over.

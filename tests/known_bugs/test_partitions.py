@@ -2,13 +2,10 @@
 
 import time
 
-import pytest
-
 from deployment import Deployment, check_promise, holds_within
 
 
-@pytest.mark.known_bug("0.3/final-check-6")
-def test_known_bug_node_that_reaches_only_an_entry_node_advises_no_forget(
+def test_node_that_reaches_only_an_entry_node_advises_no_forget(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     deployment.enable_firewall()

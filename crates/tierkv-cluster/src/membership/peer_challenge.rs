@@ -79,12 +79,14 @@ impl Membership {
     }
 
     /// Returns whether this node and the storage nodes that it reaches are no majority, and `peer` still runs (P3).
-    /// A node that reaches no peer is isolated instead.
+    /// A node that reaches none of several peers is isolated instead, and has challenged them.
     pub async fn is_cut_off_from(&self, peer: &Member) -> bool {
-        if peer.is_terminated() || self.list_peers(Member::is_live).is_empty() {
+        let members = self.list_peers(is_counted);
+        let is_pair = members.len() == 1;
+        if peer.is_terminated() || (!is_pair && self.list_peers(Member::is_live).is_empty()) {
             return false;
         }
-        let members = self.node.sample(self.list_peers(is_counted), PING_LIMIT);
+        let members = self.node.sample(members, PING_LIMIT);
         let pings: FuturesUnordered<_> = (members.iter())
             .map(|member| self.transport.ping(member, self.transport.get_probe_attempts()).boxed())
             .collect();
@@ -97,12 +99,14 @@ impl Membership {
             !self.is_isolated()
                 && !self.list_peers(|other| other.is_live() && other.is_entry_only).is_empty()
         };
-        if reply_count >= majority_count || (reply_count == 0 && !reaches_entry_node()) {
+        if reply_count >= majority_count || (reply_count == 0 && !is_pair && !reaches_entry_node())
+        {
             return false;
         }
         // Half of the nodes also remain after the loss of one of two zones, which must fail over quickly.
-        // So must the last storage node, which would not wait at all without entry-only nodes.
-        let is_short = (reply_count == 0 || reply_count >= members.len() / 2)
+        // So must the last storage node, if the cluster is so small that its own failure makes peers expect a challenge.
+        let is_last_node = reply_count == 0 && members.len() < PARTITION_DIVISOR;
+        let is_short = (is_last_node || reply_count >= members.len() / 2)
             && self.lock_view().has_failure_within(SHORT_CHALLENGE_WINDOW);
         let get_timeout = if is_short { get_short_answer_timeout } else { get_answer_timeout };
         self.challenge_with_timeout(peer, get_timeout).await == Some(true)

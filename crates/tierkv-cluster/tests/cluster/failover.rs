@@ -322,3 +322,31 @@ async fn live_entry_only_nodes_do_not_delay_the_last_storage_node() {
     let duration = wait_until("the failover", || cluster.list_owned_namespaces(2).len() == 9).await;
     assert!(duration <= 2 * SECOND, "{duration:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn node_that_reaches_only_an_entry_only_node_names_no_running_owner_as_unreachable() {
+    let mut cluster = TestCluster::create(1, 18).await;
+    cluster.configure_node = |index, config| config.entry_only = index == 10;
+    cluster.start_nodes(0..11).await;
+    sleep(5 * SECOND).await;
+    cluster.network.partition(&list_peer_addresses([0, 10]), &list_peer_addresses(1..10));
+    sleep(15 * SECOND).await;
+    assert_eq!(cluster.get_node(0).cluster.get_statistics().takeover_errors_total, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_nodes_that_lose_each_other_keep_their_own_namespaces() {
+    let cluster = TestCluster::start(1, 2).await;
+    sleep(5 * SECOND).await;
+    let takeover_count = cluster.count_takeovers();
+    cluster.network.partition(&list_peer_addresses([0]), &list_peer_addresses([1]));
+    for counter in 1..=10 {
+        sleep(3 * SECOND).await;
+        for index in 0..2 {
+            let namespace = cluster.list_owned_namespaces(index)[0];
+            let reply = cluster.send_request(index, namespace, Request::Increment).await;
+            assert_eq!(reply, Reply::Value(Some(counter)));
+        }
+    }
+    assert_eq!(cluster.count_takeovers(), takeover_count);
+}
