@@ -138,6 +138,7 @@ pub fn list_cases() -> Vec<Case> {
             RestoreAfterDeadline,
             AcceptLateRestoration,
             ReplaceLaterDamage,
+            SupersededWithoutWait,
         ]
     }));
     cases.extend(list_small_cases("admission", admission::Admission, {

@@ -3,7 +3,7 @@
 //! The `identity` model assumes that a forgotten process confirms no read. This one checks that. A pause
 //! or a partition is a process that takes no step. Durations are the numbers of remaining ticks.
 
-use crate::checker::{ENVIRONMENT, Protocol, Steps};
+use crate::checker::{ENVIRONMENT, Protocol, Steps, find_first_violation};
 
 /// `outage_read_limit`.
 const LIMIT: u8 = 2;
@@ -23,6 +23,7 @@ pub enum Defect {
     RestoreAfterDeadline,
     AcceptLateRestoration,
     ReplaceLaterDamage,
+    SupersededWithoutWait,
 }
 
 #[derive(Clone, Copy)]
@@ -54,6 +55,8 @@ pub struct State {
     is_forgotten: bool,
     /// The process whose upload over a lost registration may still apply.
     restoring_index: Option<usize>,
+    /// The remaining wait of a claimant that has seen process 0 superseded (V2).
+    claimant_wait: Option<u8>,
 }
 
 impl State {
@@ -63,7 +66,8 @@ impl State {
         let leases = (processes.filter(|(index, _)| Some(*index) != suspended_index))
             .filter_map(|(_, process)| process.as_mut())
             .flat_map(|process| process.lease.iter_mut().chain(&mut process.pending_lease));
-        for duration in leases.chain(self.command.as_mut().map(|(_, wait)| wait)) {
+        let waits = self.command.iter_mut().map(|(_, wait)| wait).chain(&mut self.claimant_wait);
+        for duration in leases.chain(waits) {
             *duration = duration.saturating_sub(1);
         }
     }
@@ -188,6 +192,12 @@ impl Protocol for Forgetting {
             return;
         }
         let process_index = state.processes.len();
+        if let [Some(Process { lease: Some(_), .. }), _, ..] = state.processes[..] {
+            let wait = if self.has_defect(Defect::SupersededWithoutWait) { 0 } else { LIMIT };
+            steps.add(ENVIRONMENT, "a claimant sees that process 0 is superseded", |state| {
+                state.claimant_wait.get_or_insert(wait);
+            });
+        }
         if process_index < PROCESS_COUNT {
             for (description, lease) in
                 [("registers", Some(LIMIT)), ("registers without a limit", None)]
@@ -211,7 +221,12 @@ impl Protocol for Forgetting {
 
     fn find_violation(&self, state: &State) -> Option<&'static str> {
         let can_confirm = state.processes.iter().flatten().any(|process| process.lease != Some(0));
-        (state.is_forgotten && can_confirm).then_some("a forgotten process can confirm a read")
+        let is_revoked_early = state.claimant_wait == Some(0)
+            && state.processes[0].is_some_and(|process| process.lease != Some(0));
+        find_first_violation([
+            (state.is_forgotten && can_confirm, "a forgotten process can confirm a read"),
+            (is_revoked_early, "a superseded process that counts as revoked can confirm a read"),
+        ])
     }
 
     /// The node is forgotten while all its processes run.

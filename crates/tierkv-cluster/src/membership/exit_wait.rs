@@ -57,7 +57,12 @@ pub(super) async fn compute_exit_wait(
         .try_fold(0, |max_ms, limit_ms| Some(limit_ms?.max(max_ms)))
         .map(Duration::from_millis)
         .ok_or_else(|| create_error("one of its processes has no recorded outage_read_limit, as in releases before 0.3.0"))?;
-    Ok(limit + limit / CLOCK_RATE_DIVISOR)
+    Ok(add_clock_rate_margin(limit))
+}
+
+/// Returns how long another machine must wait to know that a process's `outage_read_limit` has passed.
+pub(crate) fn add_clock_rate_margin(outage_read_limit: Duration) -> Duration {
+    outage_read_limit + outage_read_limit / CLOCK_RATE_DIVISOR
 }
 
 /// Fails if a head may name a process of `node_id` that `registration` omits.

@@ -37,6 +37,7 @@ mod view;
 
 pub(crate) use self::discovery::watch_members;
 pub use self::exit_wait::ExitPolicy;
+pub(crate) use self::exit_wait::add_clock_rate_margin;
 pub(crate) use self::exited_processes::save_exited_processes;
 pub use self::forget::{
     ensure_replacement_registered, forget_all_processes, forget_former_caches,

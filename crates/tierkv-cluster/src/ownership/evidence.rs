@@ -5,7 +5,7 @@ use std::time::Duration;
 use tierkv_format::{Manifest, NamedOwner, NamedProcess};
 use tierkv_runtime::instrument::is_bug_planted;
 
-use crate::membership::{NodeState, READ_VALIDITY, Registration};
+use crate::membership::{NodeState, READ_VALIDITY, Registration, add_clock_rate_margin};
 use crate::placement::get_revocation_quorum;
 use crate::transport::NamespaceReport;
 
@@ -30,6 +30,19 @@ pub(super) fn get_named_owner(manifest: &Manifest) -> Option<NamedOwner> {
         witnesses: manifest.witnesses.iter().map(find_witness).collect(),
         read_lease_ms: manifest.read_lease_ms,
     })
+}
+
+/// Returns for how long `named` must have been superseded to have lost its lease (V5), if its limit is recorded.
+pub(super) fn get_lease_wait(
+    named: &NamedProcess,
+    registration: &Registration,
+) -> Option<Duration> {
+    let Registration::Intact(_, details) = registration else { return None };
+    let mut predecessors = details.predecessors.iter().filter(|_| named.process_id != ANY_PROCESS);
+    let limit_ms =
+        predecessors.find(|each| each.process_id == named.process_id)?.outage_read_limit_ms?;
+    let wait = add_clock_rate_margin(Duration::from_millis(limit_ms));
+    Some(if is_bug_planted("superseded_without_lease_wait") { Duration::ZERO } else { wait })
 }
 
 /// What is known about a named process. Without evidence it is silent.

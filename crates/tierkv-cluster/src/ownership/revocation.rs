@@ -14,7 +14,7 @@ use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::evidence::{
-    ANY_PROCESS, Evidence, PRESUMPTION_TIME, RevocationTracker, get_named_owner,
+    ANY_PROCESS, Evidence, PRESUMPTION_TIME, RevocationTracker, get_lease_wait, get_named_owner,
 };
 use super::state::Ownership;
 use crate::hash::{NodeKey, hash_node_id};
@@ -326,6 +326,10 @@ async fn find_evidence(
         };
         record_probe(probe_name);
         *age = ownership.supersessions.measure_age(key, process_ids, has_exited);
+        if !has_exited && get_lease_wait(named, &registration).is_some_and(|wait| *age >= wait) {
+            record_probe("cluster.superseded_lease_ended");
+            return Some(Evidence::EXITED);
+        }
         Some(evidence)
     };
     tokio::select! {

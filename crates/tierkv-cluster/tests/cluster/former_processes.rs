@@ -228,3 +228,27 @@ async fn predecessor_that_may_run_stays_on_record_after_a_crash_loop() {
     cluster.forget_former_processes(1).await;
     cluster.ensure_no_node_runs().await.unwrap();
 }
+
+/// Returns whether a former owner still answers after the replacements of all nodes have deleted its key.
+async fn does_replaced_owner_answer_after_the_takeover() -> bool {
+    let mut cluster = TestCluster::create(1, 9).await;
+    cluster.configure_node = |_, config| config.outage_read_limit = 20 * SECOND;
+    cluster.start_nodes(0..3).await;
+    cluster.execute_everywhere(0, Request::Increment, Some(1)).await;
+    sleep(5 * SECOND).await;
+    let (former_owner, namespace) = (cluster.get_node(0), cluster.list_owned_namespaces(0)[0]);
+    let _former_nodes = cluster.list_running_nodes();
+    isolate_nodes(&cluster, 3);
+    replace_machines(&cluster, 3).await;
+    cluster.execute(0, namespace, Request::Delete).await;
+    cluster.is_value_served(&former_owner, namespace).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn replacements_take_over_once_the_leases_of_their_former_processes_have_ended() {
+    assert!(!does_replaced_owner_answer_after_the_takeover().await);
+    if cfg!(debug_assertions) {
+        tierkv_runtime::instrument::plant_bug(Some("superseded_without_lease_wait"));
+        assert!(does_replaced_owner_answer_after_the_takeover().await);
+    }
+}
