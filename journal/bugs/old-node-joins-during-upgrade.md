@@ -1,9 +1,9 @@
-# A node of 0.2.0 that starts during `tierkv upgrade` joins, and blocks failovers
+# A node of 0.2.0 that started during `tierkv upgrade` joined, and blocked failovers
 
 - ID: 0.3/operator-6
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: none, because it needs a binary of 0.2.0
+- Test: `node_that_lacks_an_enabled_feature_is_no_target` in `crates/tierkv-cluster/src/membership/start_tests.rs`
 
 ## Symptom
 
@@ -15,4 +15,8 @@ The upgrade checks the registrations only once more after it enables the format,
 
 ## Fix
 
-Not tried. Stop that node.
+Placement treats a node that lacks an enabled feature as draining, so it is no target, standby or witness (P2). No later check of `upgrade` could suffice, because the registration can arrive at any time.
+
+## Cost
+
+None. The old node keeps running and forwarding until an operator upgrades it.

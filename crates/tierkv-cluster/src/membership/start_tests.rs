@@ -139,6 +139,28 @@ async fn successor_of_a_process_without_a_cache_id_has_a_former_cache_only_with_
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn node_that_lacks_an_enabled_feature_is_no_target() {
+    for (supported_features, expected) in
+        [(FeatureSet::SUPPORTED, "node0"), (FeatureSet::EMPTY, "node1")]
+    {
+        let peer = ScriptedPeer::start(async |backend, _, _| {
+            let member = Member { supported_features, ..Member::for_test(0, "") };
+            let registration = Registration::Intact(member, Default::default());
+            backend.write_object("nodes/node0", registration.to_bytes());
+            // The upgrade has ended before that registration was stored.
+            let env = Env::for_test(2);
+            let enable =
+                |record: &mut tierkv_format::ClusterRecord| record.features = FeatureSet::STABLE;
+            tierkv_engine::update_cluster_record(&env, &backend.create_store(&env), enable)
+                .await
+                .unwrap();
+        });
+        let target = peer.await.cluster.get_status().namespaces.remove(0).target;
+        assert_eq!(target.as_deref(), Some(expected));
+    }
+}
+
 /// Known issue: journal/bugs/proof-of-exit-is-lost.md
 #[test]
 #[should_panic(expected = "the exit is not proven")]

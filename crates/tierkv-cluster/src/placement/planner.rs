@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tierkv_format::Feature;
+use tierkv_format::{Feature, FeatureSet};
 use tierkv_runtime::instrument::is_bug_planted;
 use tokio::time::Instant;
 
@@ -21,7 +21,16 @@ const JOIN_DELAY_PER_NODE: Duration = Duration::from_millis(1);
 struct LayoutInputs {
     member_change_count: u64,
     is_isolated: bool,
-    has_replica_reads: bool,
+    features: FeatureSet,
+}
+
+/// Returns `member`, as draining if it lacks one of `features`. A node of an earlier release can register
+/// during `tierkv upgrade`, and then reads no manifest.
+fn exclude_if_outdated(member: &Arc<Member>, features: FeatureSet) -> Arc<Member> {
+    match member.is_terminated() || member.supported_features.is_superset(features) {
+        true => member.clone(),
+        false => Arc::new(Member { state: NodeState::Draining, ..Member::clone(member) }),
+    }
 }
 
 pub(crate) struct Planner {
@@ -39,7 +48,7 @@ impl Planner {
         let inputs = LayoutInputs {
             member_change_count: membership.lock_view().get_member_change_count(),
             is_isolated: membership.is_isolated(),
-            has_replica_reads: self.node.engine.get_features().contains(Feature::ReplicaReads),
+            features: self.node.engine.get_features(),
         };
         match &self.latest {
             Some((latest_inputs, layout)) if *latest_inputs == inputs => layout.clone(),
@@ -53,8 +62,11 @@ impl Planner {
 
     fn compute_layout(&mut self, membership: &Membership, inputs: LayoutInputs) -> Layout {
         let node = &self.node;
-        let members: Vec<_> = membership.lock_view().list_members().cloned().collect();
-        let avoids_witnesses = inputs.has_replica_reads && !is_bug_planted("standby_is_witness");
+        let members: Vec<_> = (membership.lock_view().list_members())
+            .map(|member| exclude_if_outdated(member, inputs.features))
+            .collect();
+        let avoids_witnesses = inputs.features.contains(Feature::ReplicaReads)
+            && !is_bug_planted("standby_is_witness");
         let mut nodes = PlacementNodes::new(&members, avoids_witnesses);
         let mut join_delay = Duration::ZERO;
         if let Some((_, layout)) = &self.latest {
