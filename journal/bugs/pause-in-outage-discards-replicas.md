@@ -1,9 +1,9 @@
-# One pause during an outage discards replicas until the outage ends
+# One pause during an outage discarded replicas until the outage ended
 
 - ID: 0.3/replicas-3
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: the expected failure `test_known_bug_replicas_outlast_a_pause_of_their_owner_in_an_outage` in `tests/known_bugs/test_replicas.py`
+- Test: `pause_in_an_outage_discards_no_replica` in `crates/tierkv-cluster/tests/cluster/replica_protection.rs`; `tests/known_bugs/test_replicas.py`
 
 ## Symptom
 
@@ -15,4 +15,9 @@ A new subscription replaces a current replica with one that starts only at a flu
 
 ## Fix
 
-Not tried.
+No replica can replace another in an outage, because it needs a new term. So while the store answers no request of a node, that node changes no role: a standby keeps its subscriptions and does not reconnect, and an owner keeps its term (Y1).
+A node that alone has lost the store is exempt.
+
+## Cost
+
+Roles change up to 500 ms later after an outage. A pause that begins before a node has noticed the outage, within its first second, can still end a term.

@@ -38,8 +38,7 @@ def test_known_bug_replicas_answer_for_a_lost_zone_of_nine_nodes(
     check_reads_survive(deployment, keys, [0, 3, 6])
 
 
-@pytest.mark.known_bug("0.3/replicas-3")
-def test_known_bug_replicas_outlast_a_pause_of_their_owner_in_an_outage(
+def test_replicas_outlast_a_pause_of_their_owner_in_an_outage(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     deployment.create_cluster(5, 20)

@@ -69,6 +69,8 @@ pub struct NamespaceStatus {
     pub replicas: Vec<String>,
     /// On the owner, why no replica could answer reads if it failed.
     pub unprotected_reason: Option<&'static str>,
+    /// On the owner, why its replica could not answer reads if its whole zone failed.
+    pub zone_unprotected_reason: Option<&'static str>,
     pub error: Option<Arc<str>>,
 }
 
@@ -198,6 +200,7 @@ pub(crate) fn get_status(parts: &Parts) -> ClusterStatus {
                 witnesses: Vec::new(),
                 replicas: Vec::new(),
                 unprotected_reason: None,
+                zone_unprotected_reason: None,
                 error: None,
             };
             is_converged &= status.owner == status.target;
@@ -213,6 +216,8 @@ pub(crate) fn get_status(parts: &Parts) -> ClusterStatus {
                         owned.namespace.list_replicas().into_iter().map(|each| each.node_id),
                     );
                     status.unprotected_reason = parts.ownership.explain_missing_term(&owned);
+                    status.zone_unprotected_reason =
+                        parts.ownership.explain_zone_dependency(&owned);
                     status.witnesses =
                         plan.list_current().filter_map(|key| get_node_id(Some(key))).collect();
                 }

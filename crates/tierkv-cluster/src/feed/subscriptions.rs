@@ -45,6 +45,10 @@ pub(crate) async fn follow_owners(
             continue;
         }
         placement.wait_for_stable_layout(SETTLE_TIME).await;
+        // A new replica needs a flush and a new term, so in an outage only the present ones can answer.
+        if membership.is_store_down() {
+            continue;
+        }
         let layout = placement.get_layout();
         if settled_layout
             .replace(layout.clone())
@@ -114,6 +118,10 @@ async fn follow_owner(
         }
         sleep(ownership.node.env.apply_jitter(delay)).await;
         delay = max_delay.min(delay * 2);
+        // A new subscription would replace the replicas, which lack no commit in an outage.
+        while ownership.membership.is_store_down() {
+            sleep(UPDATE_INTERVAL).await;
+        }
     }
 }
 

@@ -3,9 +3,11 @@
 use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tierkv_format::NamespaceId;
+use tierkv_store::Method;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -176,6 +178,16 @@ impl Membership {
     /// Returns whether this node alone cannot reach the store, also if another state hides that.
     pub fn has_lost_store(&self) -> bool {
         self.health.lock().unreachable_method_count > 0
+    }
+
+    /// Returns whether the store has stopped answering this node, and is not known to answer others.
+    pub fn is_store_down(&self) -> bool {
+        const MIN_STALL: Duration = Duration::from_millis(300);
+        let is_stalled = |method| {
+            let since = self.node.store.get_unanswered_since(method);
+            since.is_some_and(|since| since.elapsed() >= MIN_STALL)
+        };
+        [Method::Get, Method::Put].into_iter().any(is_stalled) && !self.has_lost_store()
     }
 
     pub fn are_neighbors_overloaded(&self) -> bool {

@@ -9,7 +9,7 @@ use super::owned::OwnedNamespace;
 use super::state::Ownership;
 use crate::hash::hash_node_id;
 use crate::membership::Member;
-use crate::placement::get_read_quorum;
+use crate::placement::{get_read_quorum, get_revocation_quorum};
 
 pub(super) fn find_live_member(ownership: &Ownership, named: &NamedProcess) -> Option<Arc<Member>> {
     let member = ownership.membership.get_member(hash_node_id(&named.node_id))?;
@@ -48,6 +48,8 @@ pub(super) async fn update_term(ownership: &Ownership, owned: &OwnedNamespace) {
     let (namespace, replica) = (&owned.namespace, choose_replica(ownership, owned));
     match (namespace.get_term(), replica) {
         (Some(term), Ok(replica)) if term.replica == replica && !namespace.is_term_ending() => {}
+        // No other term could be published, and this one's replica may only be paused.
+        (Some(_), _) if ownership.membership.is_store_down() => {}
         (Some(_), _) => drop(namespace.try_end_term().await),
         // It fails only if the namespace is fenced.
         (None, Ok(replica)) if !owned.is_moving() => drop(namespace.open_term(replica).await),
@@ -79,5 +81,27 @@ impl Ownership {
     pub fn explain_missing_term(&self, owned: &OwnedNamespace) -> Option<&'static str> {
         let is_open = owned.namespace.get_term().is_some() && !owned.namespace.is_term_ending();
         choose_replica(self, owned).err().or((!is_open).then_some("the term is not published yet"))
+    }
+
+    /// Returns why the replica of `owned` could not answer its reads if this node's whole zone failed (Q5).
+    /// Returns `None` without a term, or if the witnesses and the replica are all in that zone.
+    pub fn explain_zone_dependency(&self, owned: &OwnedNamespace) -> Option<&'static str> {
+        let term = owned.namespace.get_term()?;
+        let is_in_other_zone = |named: &&NamedProcess| {
+            find_live_member(self, named).is_some_and(|member| member.zone != self.node.config.zone)
+        };
+        let has_quorum = |witnesses: Vec<&NamedProcess>| {
+            let survivor_count = witnesses.iter().filter(|named| is_in_other_zone(named)).count();
+            survivor_count >= get_revocation_quorum(witnesses.len())
+        };
+        let others = term.witnesses.iter().filter(|witness| **witness != term.replica);
+        if !is_in_other_zone(&&term.replica) {
+            let has_several_zones = term.witnesses.iter().any(|named| is_in_other_zone(&named));
+            has_several_zones.then_some("the replica is in the owner's zone")
+        } else {
+            let is_protected =
+                has_quorum(term.witnesses.iter().collect()) && has_quorum(others.collect());
+            (!is_protected).then_some("the replica needs a witness in the owner's zone")
+        }
     }
 }

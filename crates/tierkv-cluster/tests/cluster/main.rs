@@ -21,6 +21,7 @@ mod process;
 mod random_faults;
 mod reads;
 mod recovery;
+mod replica_protection;
 mod rollback;
 mod scale;
 mod slow_nodes;

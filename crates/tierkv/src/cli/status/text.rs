@@ -54,9 +54,15 @@ fn format_namespace(entry: &Value) -> [String; 9] {
 /// Counts the namespaces whose replica can answer reads, and the others by their reason.
 fn describe_protection(namespaces: &[Value]) -> String {
     let (mut protected_count, mut counts_by_reason) = (0, BTreeMap::<_, usize>::new());
+    let mut counts_by_zone_reason = BTreeMap::<_, usize>::new();
     for entry in namespaces.iter().filter(|entry| entry["state"] == "serving") {
         match entry.get("unprotected_reason").map(Value::as_str) {
-            Some(None) => protected_count += 1,
+            Some(None) => {
+                protected_count += 1;
+                if let Some(reason) = entry["zone_unprotected_reason"].as_str() {
+                    *counts_by_zone_reason.entry(reason).or_default() += 1;
+                }
+            }
             reason => {
                 *counts_by_reason
                     .entry(reason.flatten().unwrap_or("the owner runs 0.2.0"))
@@ -66,9 +72,11 @@ fn describe_protection(namespaces: &[Value]) -> String {
     }
     let exceptions =
         counts_by_reason.iter().map(|(reason, count)| format!(" Not {count}: {reason}."));
+    let zone_exceptions = (counts_by_zone_reason.iter())
+        .map(|(reason, count)| format!(" Without the owner's whole zone, not {count}: {reason}."));
     format!(
         "Namespaces whose reads continue without their owner: {protected_count}.{}",
-        String::from_iter(exceptions)
+        String::from_iter(exceptions.chain(zone_exceptions))
     )
 }
 
@@ -161,6 +169,11 @@ mod tests {
         assert_eq!(
             describe_protection(&[protected, unprotected.clone(), unprotected, ownerless]),
             "Namespaces whose reads continue without their owner: 1. Not 2: no standby has a replica."
+        );
+        let zonal = json!({"state": "serving", "unprotected_reason": null, "zone_unprotected_reason": "why"});
+        assert!(
+            describe_protection(&[zonal])
+                .ends_with(": 1. Without the owner's whole zone, not 1: why.")
         );
     }
 }
