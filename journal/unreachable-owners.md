@@ -23,6 +23,16 @@ A voter probes a random third node at the same time, and votes against the suspe
 After two rounds in which at least two voters, and most of those that answer, fail, the node counts as an outlier of [slow-node detection](slow-nodes.md). It thereby shares that limit on ejected nodes and that backoff,
 which bounds the harm if overload makes probes fail. It repeats the vote until one succeeds, so the ejection lasts as long as its cause.
 
+## A node without TCP
+
+That vote takes 4 s, and its limit of a tenth left a second such node in place. Neither can be relaxed, because a busy node fails the probes too. But the kernel completes a TCP connection however busy the process is.
+So a link that is silent for 500 ms starts a second vote, in which up to eight peers only connect, three times within 350 ms. A voter counts only if it gets a reply to its ping and connects to a third node.
+If none connects and two count, the node is ejected at once, as long as a majority remains.
+
+## One broken path
+
+An entry node that cannot connect to an owner opens its link through a third node, which only copies the encrypted bytes.
+
 ## Limits
 
-A cluster of two nodes has too few voters. There, and for one broken path, `status` names both ends, but the entry node's commands for that owner fail: no third node relays them.
+A cluster of two nodes has too few voters and no relay. There, `status` names both ends, and the entry node's commands for that owner fail.

@@ -1,9 +1,9 @@
-# One broken path between two nodes fails its commands for as long as it lasts
+# One broken path between two nodes failed its commands for as long as it lasted
 
 - ID: 0.3/N42
-- State: open
+- State: partly fixed
 - Found by: a review of the manual and the journal
-- Test: the expected failure `test_known_bug_commands_are_served_beside_one_broken_peer_path` in `tests/known_bugs/test_failovers.py`
+- Test: `third_node_relays_the_commands_of_a_broken_path` in `crates/tierkv-server/tests/server/peer_links.rs`; `tests/known_bugs/test_failovers.py`
 
 ## Symptom
 
@@ -15,4 +15,10 @@ No third node relays a command, and one node's vote does not eject an owner.
 
 ## Fix
 
-Not tried.
+An entry node whose TCP connections to an owner do not complete opens its link through a third node. That node only copies bytes, so TLS, deadlines and fences still run between the two ends.
+
+Still open: a path on which connections complete and then lose their data is not relayed, nor is a replica's feed. A cluster of two has no third node.
+
+## Cost
+
+A second hop, until the link has been idle for a minute. The stop of the relay ends its links, so the writes in flight on them are indeterminate.

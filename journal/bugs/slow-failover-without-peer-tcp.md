@@ -1,9 +1,9 @@
-# A node without TCP to its peers fails over late, and a second one much later
+# A node without TCP to its peers failed over late, and a second one much later
 
 - ID: 0.3/history-10, 0.3/history-14
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: the expected failures `test_known_bug_node_without_peer_tcp_fails_over_promptly`, `test_known_bug_second_node_without_peer_tcp_fails_over` in `tests/known_bugs/test_failovers.py`
+- Test: `each_of_two_nodes_without_tcp_fails_over_within_two_seconds` and `connections_that_fail_everywhere_eject_no_node` in `crates/tierkv-server/tests/server/peer_links.rs`; `tests/known_bugs/test_failovers.py`
 
 ## Symptom
 
@@ -15,4 +15,8 @@ The decision needs two votes with probes of 1.5 s. Such a node counts as slow, a
 
 ## Fix
 
-Not tried.
+Shorter probes or a higher limit would eject busy nodes. [A second vote](../unreachable-owners.md#a-node-without-tcp) therefore tests only the TCP handshake, which the kernel completes under any load. It takes 350 ms, and may eject a minority of the storage nodes.
+
+## Cost
+
+While links to a node are silent, up to eight peers connect to it twice a second. A fault that lets connections complete, such as the loss of large packets, still takes the 4 s and the limit of the first vote. So does a cluster of 0.3.0 voters.

@@ -20,8 +20,8 @@ use crate::controller::Controller;
 use crate::error::ClusterError;
 use crate::feed::{follow_owners, serve_feeds};
 use crate::health::{
-    challenge_peers_while_isolated, check_clock, probe_closed_feeds, watch_clock, watch_links,
-    watch_store_access,
+    challenge_peers_while_isolated, check_clock, probe_closed_feeds, watch_clock,
+    watch_connections, watch_links, watch_store_access,
 };
 use crate::local_node::LocalNode;
 use crate::lost_watches::LostWatches;
@@ -192,6 +192,7 @@ impl Cluster {
         running.spawn_task(watch_members(membership.clone(), get_live_count));
         running.spawn_task(watch_clock(health.clone(), is_clock_checked));
         running.spawn_task(watch_links(health.clone()));
+        running.spawn_task(watch_connections(health.clone()));
         running.spawn_task(challenge_peers_while_isolated(health.clone()));
         for method in [Method::Get, Method::Put] {
             running.spawn_task(watch_store_access(health.clone(), method));

@@ -17,8 +17,8 @@ use tokio::sync::mpsc;
 
 use crate::clients::{PeerReply, measure_usage};
 use crate::health::{
-    answer_link_check, answer_store_check, create_pong, monitor_peers, probe_peer, watch_isolation,
-    watch_slowness,
+    answer_connect_check, answer_link_check, answer_store_check, create_pong, monitor_peers,
+    probe_peer, watch_isolation, watch_slowness,
 };
 use crate::membership::Inbox;
 use crate::ownership::hand_over_namespace;
@@ -79,6 +79,7 @@ impl PeerService {
             | Body::Usage(_)
             | Body::Reports(_)
             | Body::Commits(_)
+            | Body::ConnectVote(_)
             | Body::ClearToken(_) => {
                 parts.membership.record_peer_reply();
                 parts.transport.deliver_reply(origin, body);
@@ -134,6 +135,12 @@ impl PeerService {
             Body::LinkFailure(()) => {
                 parts.membership.link_health.receive_report();
                 return Some(Body::Outcome(true));
+            }
+            Body::LinkDelay(()) => parts.membership.link_health.delay_reported.notify_one(),
+            Body::CheckConnect(()) => {
+                let check = answer_connect_check(parts.health.clone(), origin.sender.key);
+                let reply = async { Body::ConnectVote(check.await.into()) };
+                self.start_reply_task(origin, TaskClass::Control, reply);
             }
             Body::CheckLink(()) => {
                 let check = answer_link_check(parts.health.clone(), origin.sender.key);

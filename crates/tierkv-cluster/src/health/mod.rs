@@ -16,5 +16,5 @@ pub(crate) use self::context::HealthContext;
 pub(crate) use self::detector::{monitor_peers, probe_peer};
 pub(crate) use self::isolation::{challenge_peers_while_isolated, watch_isolation};
 pub(crate) use self::link_check::{answer_link_check, watch_links};
-pub(crate) use self::slowness::watch_slowness;
+pub(crate) use self::slowness::{answer_connect_check, watch_connections, watch_slowness};
 pub(crate) use self::store_access::{answer_store_check, watch_store_access};

@@ -1,6 +1,7 @@
 //! Reports of failed peer links, which `health::link_check` acts on.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -12,6 +13,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::link_support::{LinkPeer, LinkSupport};
+use super::member::NodeState;
 use crate::hash::NodeKey;
 use crate::transport::{Attempts, Body};
 
@@ -27,17 +29,26 @@ struct SentReport {
     is_repeated: bool,
 }
 
+impl SentReport {
+    fn is_lasting(&self) -> bool {
+        self.is_repeated && self.time.elapsed() < REPORT_LIFETIME
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct LinkHealth {
     pub prober: OnceLock<LinkProber>,
     sent_reports: Mutex<BTreeMap<NodeKey, SentReport>>,
     pub report_received: Notify,
+    /// A peer's link to this node is silent or has failed.
+    pub delay_reported: Notify,
     pub is_unreachable: AtomicBool,
 }
 
 impl LinkHealth {
     pub fn receive_report(&self) {
         self.report_received.notify_one();
+        self.delay_reported.notify_one();
     }
 
     pub fn is_unreachable(&self) -> bool {
@@ -66,10 +77,32 @@ impl LinkSupport<'_> {
         });
     }
 
+    /// Tells `peer` that a link to it is silent, so that it can check whether TCP reaches it.
+    pub fn report_delay(self, peer: LinkPeer) {
+        self.0.transport.notify(&self.find_live_member(peer.identity), Body::LinkDelay(()));
+    }
+
+    /// Returns whether this node's links to `peer` keep failing.
+    pub fn has_repeated_failures(self, peer: LinkPeer) -> bool {
+        let reports = self.0.link_health.sent_reports.lock();
+        reports.get(&peer.identity.node_key).is_some_and(SentReport::is_lasting)
+    }
+
+    /// Returns the peer address of a random active node that may relay a link to `peer`.
+    pub fn choose_relay(self, peer: LinkPeer) -> Option<SocketAddr> {
+        let mut relays = self.0.list_peers(|other| {
+            other.is_live()
+                && other.state == NodeState::Active
+                && other.key != peer.identity.node_key
+        });
+        relays.retain(|relay| !self.has_repeated_failures(self.create_link_peer(relay)));
+        self.0.node.sample(relays, 1).pop().map(|relay| relay.peer_address)
+    }
+
     /// Lists the IDs of the live nodes to which this node's links keep failing.
     pub fn list_unreachable_peers(self) -> Vec<String> {
         let keys: Vec<_> = (self.0.link_health.sent_reports.lock().iter())
-            .filter(|(_, report)| report.is_repeated && report.time.elapsed() < REPORT_LIFETIME)
+            .filter(|(_, report)| report.is_lasting())
             .map(|(key, _)| *key)
             .collect();
         let peers = self.0.list_peers(|peer| peer.is_live() && keys.contains(&peer.key));

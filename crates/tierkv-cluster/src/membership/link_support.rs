@@ -3,19 +3,26 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::future::select_all;
 use tierkv_format::FeatureSet;
+use tokio::time::sleep;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::member::{Member, STATE_CHANGE_BITS};
 use super::state::Membership;
-use crate::transport::Network;
+use crate::transport::{Network, PeerStream};
+
+/// The kernel repeats a lost SYN only after a second.
+const CONNECT_RETRY_DELAYS: [Duration; 2] =
+    [Duration::from_millis(100), Duration::from_millis(200)];
 
 /// One incarnation of one process.
 #[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
 pub struct LinkIdentity {
     #[prost(fixed64, tag = 1)]
-    pub(crate) node_key: u64,
+    pub node_key: u64,
     #[prost(fixed64, tag = 2)]
     pub process_id: u64,
     /// The number of declared failures from which the process has recovered.
@@ -46,6 +53,19 @@ pub struct LinkSupport<'a>(pub(crate) &'a Membership);
 impl LinkSupport<'_> {
     pub fn get_network(self) -> Arc<dyn Network> {
         self.0.transport.get_network().clone()
+    }
+
+    /// Returns the first result of up to three connections to `address`. The caller bounds the wait.
+    pub async fn connect_stream(self, address: SocketAddr) -> io::Result<PeerStream> {
+        let network = self.0.transport.get_network();
+        let mut connections = vec![network.connect_stream(address)];
+        for delay in CONNECT_RETRY_DELAYS {
+            connections.push(Box::pin(async move {
+                sleep(delay).await;
+                network.connect_stream(address).await
+            }));
+        }
+        select_all(connections).await.0
     }
 
     pub fn get_identity(self) -> LinkIdentity {

@@ -12,6 +12,8 @@ pub(crate) struct LocalHealth {
     pub is_draining: bool,
     pub is_clock_skewed: bool,
     pub is_slow: bool,
+    /// No peer can open a TCP connection to this node.
+    pub is_disconnected: bool,
     pub are_neighbors_overloaded: bool,
     pub is_unreachable_for_clients: bool,
     /// The means of the last seconds.
@@ -54,7 +56,7 @@ impl LocalHealth {
             Self { is_draining: true, .. } => NodeState::Draining,
             Self { is_clock_skewed: true, .. } => NodeState::ClockSkewed,
             Self { unreachable_method_count: 1.., .. } => NodeState::StoreUnreachable,
-            Self { is_slow: true, .. } => NodeState::Slow,
+            Self { is_slow: true, .. } | Self { is_disconnected: true, .. } => NodeState::Slow,
             _ => NodeState::Active,
         }
     }

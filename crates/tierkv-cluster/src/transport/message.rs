@@ -49,7 +49,7 @@ pub(crate) struct Message {
     pub sequence: u64,
     #[prost(
         oneof = "Body",
-        tags = "4, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 40, 41, 55, 56, 70, 71, 72, 73, 74, 80, 81, 82, 83"
+        tags = "4, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 40, 41, 55, 56, 70, 71, 72, 73, 74, 75, 76, 77, 80, 81, 82, 83"
     )]
     pub body: Option<Body>,
 }
@@ -118,6 +118,15 @@ pub(crate) enum Body {
     MeasureUsage(()),
     #[prost(message, tag = "74")]
     Usage(NodeUsage),
+    /// A peer link from the sender to the recipient is silent, and has not failed yet.
+    #[prost(message, tag = "75")]
+    LinkDelay(()),
+    /// Asks whether the recipient can open a TCP connection to the sender.
+    #[prost(message, tag = "76")]
+    CheckConnect(()),
+    /// The reply to `CheckConnect`: a [`ConnectVote`].
+    #[prost(enumeration = "ConnectVote", tag = "77")]
+    ConnectVote(i32),
     #[prost(message, tag = "80")]
     FetchReports(NamespaceList),
     #[prost(message, tag = "81")]
@@ -128,6 +137,14 @@ pub(crate) enum Body {
     /// The reply to `CheckCommits`: for each commit the owner's current one, or an empty one.
     #[prost(message, tag = "83")]
     Commits(CommitList),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
+pub(crate) enum ConnectVote {
+    /// The voter's connection to a third node, or its ping of the sender, has failed too.
+    Abstained = 0,
+    Connected = 1,
+    Failed = 2,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]

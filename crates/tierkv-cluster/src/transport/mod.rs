@@ -16,7 +16,7 @@ pub(crate) use self::endpoint::{Endpoint, Origin, Peer, Received};
 pub(crate) use self::message::LostWatchList;
 pub use self::message::SlownessMetrics;
 pub(crate) use self::message::{
-    Body, Codec, CommitList, Confirm, ConfirmEntry, MAX_BODY_BYTES, MAX_COMMIT_COUNT,
+    Body, Codec, CommitList, Confirm, ConfirmEntry, ConnectVote, MAX_BODY_BYTES, MAX_COMMIT_COUNT,
     MAX_DATAGRAM_BYTES, MAX_MARK_COUNT, MAX_ROUND_NAMESPACES, MemberRecord, Message,
     MessageVersion, NamespaceList, NamespaceReport, OwnerRecord, Pong, Predecessor,
     RegistrationDetails, ReportList, Revoke, SyncRequest, Update, Verdict, Votes,

@@ -12,6 +12,7 @@ use tokio_rustls::server::TlsStream;
 use super::LinkVersion;
 use super::clock::{OffsetEstimator, read_clock};
 use super::framing::ResponseTrailer;
+use super::relay::{LinkPath, connect_to_peer};
 use crate::server::Server;
 
 /// Bounds the TCP connect, and the wait of a request for its link.
@@ -60,11 +61,11 @@ pub(super) async fn connect_link(
     link_id: u64,
     version: LinkVersion,
     peer: LinkPeer,
+    path: LinkPath,
 ) -> io::Result<(PeerStream, Connection, OffsetEstimator)> {
     let support = server.cluster.get_link_support();
     let (connector, _) = support.get_tls_configs(peer.key_version)?;
-    let network = support.get_network();
-    let mut stream = timeout(CONNECT_TIMEOUT, network.connect_stream(peer.address)).await??;
+    let mut stream = timeout(CONNECT_TIMEOUT, connect_to_peer(support, peer, path)).await??;
     let handshake = async {
         stream.write_u8(peer.key_version).await?;
         let mut stream = connector.connect(peer.address.ip().into(), stream).await?;

@@ -19,6 +19,7 @@ use super::driver::{CHECK_INTERVAL, EstablishedLink, LinkEnd, LinkWaker};
 use super::encrypted_stream::{EncryptedStream, LinkStream};
 use super::framing::{FrameQueue, RequestTrailer, ResponseTrailer, take_frame};
 use super::handshake::{HANDSHAKE_TIMEOUT, authenticate_link, confirm_link};
+use super::relay::{RELAY_REQUEST, start_relay};
 use super::{LinkFence, LinkVersion};
 use crate::server::Server;
 use crate::worker::Worker;
@@ -153,6 +154,8 @@ async fn establish_link(worker: Arc<Worker>, mut stream: PeerStream) -> io::Resu
     if tierkv_cluster::is_feed_stream(first_byte) {
         server.cluster.accept_feed(first_byte, stream);
         return Ok(());
+    } else if first_byte == RELAY_REQUEST {
+        return start_relay(&server, stream).await;
     }
     let (stream, hello, peer) = authenticate_link(&server, first_byte, stream).await?;
     let (link_id, version) = (hello.link_id, hello.version());

@@ -16,6 +16,7 @@ mod message;
 mod outbound;
 mod outbound_end;
 mod probe;
+mod relay;
 mod table;
 
 use std::collections::BTreeMap;
@@ -53,6 +54,7 @@ pub(crate) type LinkFence = Arc<Mutex<bool>>;
 pub(crate) struct LinkState {
     /// The highest epoch in which an owner was seen to serve each namespace.
     epochs: Box<[AtomicU64]>,
+    relay_permits: relay::RelayPermits,
     /// By link ID.
     inbound_fences: Mutex<BTreeMap<u64, LinkFence>>,
 }
@@ -61,6 +63,7 @@ impl LinkState {
     pub fn new(namespace_count: u16) -> Self {
         Self {
             epochs: (0..namespace_count).map(|_| AtomicU64::new(0)).collect(),
+            relay_permits: Default::default(),
             inbound_fences: Mutex::default(),
         }
     }

@@ -16,10 +16,13 @@ use super::framing::take_frame;
 use super::handshake::connect_link;
 use super::inbound::IDLE_HEARTBEAT_INTERVAL;
 use super::outbound::Link;
+use super::relay::LinkPath;
 use crate::server::Server;
 
 /// A link fails after this long with an unanswered request and no input.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
+/// After this long, two heartbeats are missing, and the owner is told so.
+const DELAY_REPORT_TIME: Duration = Duration::from_millis(500);
 /// A link closes after this long without a request, unless a connection holds it for a watch.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The references of the link table and of this end.
@@ -57,9 +60,10 @@ impl OutboundEnd {
     }
 
     /// Runs the handshake, and then gives the link to the driver.
-    pub async fn establish_link(self) {
+    pub async fn establish_link(self, path: LinkPath) {
         let (server, link) = (self.server.clone(), self.link.clone());
-        let mut connection = Box::pin(connect_link(&server, link.id, link.version, self.peer));
+        let mut connection =
+            Box::pin(connect_link(&server, link.id, link.version, self.peer, path));
         let result = loop {
             let Some(deadline) = link.get_connect_deadline() else { return };
             let check_time = deadline.min(Instant::now() + CHECK_INTERVAL);
@@ -117,6 +121,9 @@ impl OutboundEnd {
         self.duration_since_input += CHECK_INTERVAL;
         self.silence_duration = extend_if(unanswered_count > 0, self.silence_duration);
         self.idle_duration = extend_if(is_idle, self.idle_duration);
+        if self.silence_duration == DELAY_REPORT_TIME {
+            self.server.cluster.get_link_support().report_delay(self.peer);
+        }
         if self.silence_duration >= SILENCE_TIMEOUT
             || self.duration_since_input > 2 * IDLE_HEARTBEAT_INTERVAL
         {

@@ -9,6 +9,7 @@ use tokio::time::timeout;
 
 use super::driver::LinkWaker;
 use super::outbound_end::OutboundEnd;
+use super::relay::LinkPath;
 use super::{Link, LinkEvent, Mailbox};
 use crate::worker::Worker;
 
@@ -22,7 +23,9 @@ pub(crate) async fn probe_peer(worker: Weak<Worker>, peer: LinkPeer) -> bool {
     let waker = LinkWaker::new(worker.links.lock().get_driver_queue());
     let (link, mailbox) = (Arc::new(Link::new(&worker, peer, waker)), Arc::<Mailbox>::default());
     let exchange_echo = async {
-        OutboundEnd::new(worker.server.clone(), link.clone(), peer).establish_link().await;
+        OutboundEnd::new(worker.server.clone(), link.clone(), peer)
+            .establish_link(LinkPath::Direct)
+            .await;
         link.send_echo(mailbox.clone(), ECHO_BYTES).ok()?;
         Some(poll_fn(|context| mailbox.poll_event(context)).await)
     };

@@ -10,6 +10,7 @@ use tierkv_runtime::TaskClass;
 use super::driver::{DriverQueue, LinkWaker};
 use super::outbound::Link;
 use super::outbound_end::OutboundEnd;
+use super::relay::LinkPath;
 use crate::worker::Worker;
 
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
@@ -39,7 +40,9 @@ impl LinkTable {
         let peer = server.cluster.get_link_support().find_peer(route.node_key)?;
         let link = Arc::new(Link::new(worker, peer, LinkWaker::new(self.get_driver_queue())));
         let end = OutboundEnd::new(server.clone(), link.clone(), peer);
-        server.env.spawn_detached(TaskClass::Current, end.establish_link());
+        server
+            .env
+            .spawn_detached(TaskClass::Current, end.establish_link(LinkPath::DirectOrRelayed));
         self.links.retain(|_, link| !link.is_closed() || is_recent(link));
         self.links.insert(route.node_key, link.clone());
         Some(link)

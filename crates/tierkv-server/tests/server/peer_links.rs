@@ -58,6 +58,63 @@ async fn unreachable_owner_has_no_namespaces_until_its_links_work() {
     assert!(!owner.cluster.get_statistics().is_unreachable_for_peers);
 }
 
+fn block_connections(deployment: &Deployment, left: &Node, right: &Node) {
+    deployment.network.block_connections(left.peer_address, right.peer_address);
+    deployment.network.block_connections(right.peer_address, left.peer_address);
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_of_two_nodes_without_tcp_fails_over_within_two_seconds() {
+    let deployment = Deployment::default();
+    let owners: [Node; 4] = deployment.start_nodes().await;
+    let entry = deployment.start_node(4).await;
+    sleep(Duration::from_secs(10)).await;
+    let nodes = Vec::from_iter(owners.iter().chain([&entry]));
+    let (owners, entries): (Vec<&Node>, Vec<&Node>) =
+        nodes.iter().partition(|node| count_namespaces(node) > 0);
+    // The first owner has an established link, and the second none.
+    let write = format!("SET {} 1", owners[0].find_owned_key());
+    assert_eq!(entries[0].connect_to_port(Port::Proxy).call(&write).await, "+OK");
+    for owner in &owners[..2] {
+        sleep(Duration::from_secs(5)).await;
+        let (write, start_time) = (format!("SET {} 1", owner.find_owned_key()), Instant::now());
+        nodes.iter().for_each(|other| block_connections(&deployment, owner, other));
+        let mut client = entries[0].connect_to_port(Port::Proxy);
+        client.send(&[&write]).await;
+        wait_until(|| count_namespaces(owner) == 0).await;
+        assert_eq!(entries[0].connect_to_port(Port::Proxy).call(&write).await, "+OK");
+        assert!(start_time.elapsed() < Duration::from_secs(2), "{:?}", start_time.elapsed());
+    }
+    deployment.network.heal();
+    wait_until(|| owners.iter().all(|owner| count_namespaces(owner) > 0)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn third_node_relays_the_commands_of_a_broken_path() {
+    let deployment = Deployment::default();
+    let nodes: [Node; 3] = deployment.start_nodes().await;
+    block_connections(&deployment, &nodes[0], &nodes[1]);
+    let mut client = nodes[0].connect_to_port(Port::Proxy);
+    assert_eq!(client.call(&format!("SET {} 1", nodes[1].find_owned_key())).await, "+OK");
+    assert_eq!(count_failed_fetches(&mut client, Duration::from_secs(30)).await, 0);
+    assert!(nodes.iter().all(|node| !node.cluster.get_statistics().is_slow));
+}
+
+#[tokio::test(start_paused = true)]
+async fn connections_that_fail_everywhere_eject_no_node() {
+    for bug in [None, Some("no_control_connection")] {
+        tierkv_runtime::instrument::plant_bug(bug);
+        let deployment = Deployment::default();
+        let nodes: [Node; 3] = deployment.start_nodes().await;
+        for (left, right) in [(0, 1), (0, 2), (1, 2)] {
+            block_connections(&deployment, &nodes[left], &nodes[right]);
+        }
+        let mut client = nodes[0].connect_to_port(Port::Proxy);
+        count_failed_fetches(&mut client, Duration::from_secs(10)).await;
+        assert_eq!(nodes.iter().any(|node| node.cluster.get_statistics().is_slow), bug.is_some());
+    }
+}
+
 /// Blocks all streams from the first `broken_count` nodes.
 async fn check_that_no_node_is_ejected(broken_count: usize) {
     let deployment = Deployment::default();

@@ -64,12 +64,21 @@ impl Classification {
 /// Returns whether `local` may be, or stay, ejected. If too many nodes eject themselves at once,
 /// those with the highest keys return. Nodes without the store use up the limit too (P2).
 pub(super) fn may_eject(local: &Member, live_peers: &[Arc<Member>]) -> bool {
+    is_within_limit(local, live_peers, ((live_peers.len() + 1) / NODES_PER_EJECTION).max(1))
+}
+
+/// Is [`may_eject`] for a cause that load cannot produce, so that a minority of the storage nodes may leave.
+pub(super) fn may_eject_minority(local: &Member, live_peers: &[Arc<Member>]) -> bool {
+    let peer_count = live_peers.iter().filter(|peer| !peer.is_entry_only).count();
+    is_within_limit(local, live_peers, peer_count / 2)
+}
+
+fn is_within_limit(local: &Member, live_peers: &[Arc<Member>], limit: usize) -> bool {
     let has_precedence = |peer: &&Arc<Member>| {
         peer.is_ejected()
             && (local.state != NodeState::Slow
                 || (peer.state == NodeState::Slow && peer.key < local.key))
     };
-    let limit = ((live_peers.len() + 1) / NODES_PER_EJECTION).max(1);
     live_peers.iter().filter(has_precedence).count() < limit
         && live_peers.iter().filter(|peer| peer.is_eligible()).count() >= 2
 }

@@ -11,6 +11,7 @@ use tierkv_format::FeatureSet;
 use tierkv_runtime::instrument::record_probe;
 use tokio::time::Instant;
 
+pub(crate) use self::connect_check::{answer_connect_check, watch_connections};
 use self::ejection::{Classification, Ejection, may_eject};
 use self::reachability::{Reachability, TrafficSample};
 use self::sampler::Sampler;
@@ -20,6 +21,7 @@ use super::detector::ADMISSION_TIME;
 use crate::membership::Member;
 use crate::transport::SlownessMetrics;
 
+mod connect_check;
 mod ejection;
 mod reachability;
 mod sampler;

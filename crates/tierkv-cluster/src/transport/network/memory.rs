@@ -42,6 +42,8 @@ struct Hub {
     sockets: BTreeMap<SocketAddr, (SocketAddr, Weak<Mutex<Inbox>>)>,
     /// Like `blocked_links`, but datagrams pass.
     blocked_streams: BTreeSet<(SocketAddr, SocketAddr)>,
+    /// The pairs of `blocked_streams` between which no new connection completes.
+    blocked_connections: BTreeSet<(SocketAddr, SocketAddr)>,
     stream_listeners: BTreeMap<SocketAddr, mpsc::UnboundedSender<MemoryStream>>,
     /// The socket ID of the latest endpoint of each peer address, and whether that was released.
     socket_ids: BTreeMap<SocketAddr, (u64, bool)>,
@@ -75,6 +77,7 @@ impl MemoryNetwork {
             blocked_links: BTreeSet::new(),
             sockets: BTreeMap::new(),
             blocked_streams: BTreeSet::new(),
+            blocked_connections: BTreeSet::new(),
             stream_listeners: BTreeMap::new(),
             socket_ids: BTreeMap::new(),
             endpoint_count: 0,
@@ -134,6 +137,12 @@ impl MemoryNetwork {
         self.0.lock().blocked_streams.insert((source, destination));
     }
 
+    /// Is [`Self::block_streams`], and also keeps new connections from completing, as a firewall does.
+    pub fn block_connections(&self, source: SocketAddr, destination: SocketAddr) {
+        self.block_streams(source, destination);
+        self.0.lock().blocked_connections.insert((source, destination));
+    }
+
     pub(super) fn is_link_blocked(&self, source: SocketAddr, destination: SocketAddr) -> bool {
         let (hub, link) = (self.0.lock(), (source, destination));
         hub.blocked_links.contains(&link) || hub.blocked_streams.contains(&link)
@@ -159,6 +168,7 @@ impl MemoryNetwork {
     pub fn heal(&self) {
         self.0.lock().blocked_links.clear();
         self.0.lock().blocked_streams.clear();
+        self.0.lock().blocked_connections.clear();
     }
 
     /// Returns the number of datagrams sent so far, including lost ones.
@@ -215,6 +225,9 @@ impl Network for Endpoint {
 
     fn connect_stream(&self, address: SocketAddr) -> BoxFuture<'_, io::Result<PeerStream>> {
         let MemorySocket { network, node, .. } = &*self.0;
+        if network.0.lock().blocked_connections.contains(&(*node, address)) {
+            return Box::pin(std::future::pending());
+        }
         let [local, remote] = MemoryStream::create_pair(network, [*node, address]);
         let listener = network.0.lock().stream_listeners.get(&address).cloned();
         Box::pin(std::future::ready(match listener.map(|listener| listener.send(remote).is_ok()) {
