@@ -1,9 +1,9 @@
 # A node that started first served a restored bucket, although others remembered a later state
 
-- ID: 0.3/cluster-1, 0.3/cluster-2
+- ID: 0.3/cluster-1, 0.3/cluster-2, 0.3/guard-check-1, 0.3/guard-check-2
 - State: fixed
 - Found by: an independent model tester
-- Test: `owner_of_an_old_copy_stops_once_a_node_that_remembers_has_started`, `nodes_that_start_together_refuse_an_old_copy_whose_sequences_have_advanced` and `replicas_of_an_old_copy_stop_with_their_owners` in `crates/tierkv-cluster/tests/cluster/rollback.rs`; `tests/known_bugs/test_rollbacks.py`; the model `rollbacks`
+- Test: `owner_of_an_old_copy_stops_once_a_node_that_remembers_has_started`, `nodes_that_start_together_refuse_an_old_copy_whose_sequences_have_advanced` and `replicas_of_an_old_copy_stop_with_their_owners` in `crates/tierkv-cluster/tests/cluster/rollback.rs`; `new_node_whose_directory_has_served_a_test_copy_serves_the_original` in `crates/tierkv/tests/process/rollback_guard.rs`; `tests/known_bugs/test_rollbacks.py`; the model `rollbacks`
 
 ## Symptom
 
@@ -20,13 +20,16 @@ So a witness cannot stop a healthy owner whose head was overwritten. An owner th
 
 Repairs and promotions fork the history on purpose. A later start of the ledger's floor, or an epoch that leads by 2,048, therefore ends the refusal.
 
+A tester found two flaws in the first version. Another drop on the copy reused the lost drop's number, so the commit now names the drop's job.
+And a spare machine that had once tested a copy stopped the whole cluster when it joined. A node that has no registration now discards the commits that it saved at another location.
+
 Waiting for every registered node before a claim was rejected, because one dead node would block the cluster.
 
 ## Cost
 
 - A busy owner gets a datagram from each witness twice a second. An idle one gets none.
 - Writes that the old copy took become unavailable. They count as remembered commits too, so the current bucket then needs `repair --accept-rollback`.
-- A cache directory that [has served a copy](rollback-guard-shared-with-copy.md), and is not recognized as such, now stops the original's running owners, whatever their sequences.
+- A cache directory that [has served a copy](rollback-guard-shared-with-copy.md), and returns under a registered node ID after all other nodes have restarted, now stops the original's running owners, whatever their sequences. A restore to another bucket leaves the same disks and objects, so no rule can tell the two apart.
 
 ## Limits
 

@@ -2,7 +2,7 @@
 //!
 //! The commit sequence alone cannot, because the swaps of an owner of an old copy pass it.
 
-use tierkv_format::Manifest;
+use tierkv_format::{DroppedPrefix, Manifest};
 use tierkv_tree::MAX_COMMITTED_JOB_COUNT;
 
 use crate::namespace::Namespace;
@@ -41,6 +41,9 @@ pub struct KnownCommit {
     /// A node has found that a head or an owner lacks this commit.
     #[prost(bool, tag = "11")]
     pub is_missing: bool,
+    /// The job of the drop `drop_number`. Another history can give that number to another drop.
+    #[prost(fixed64, optional, tag = "12")]
+    pub drop_job_id: Option<u64>,
 }
 
 impl KnownCommit {
@@ -54,19 +57,23 @@ impl KnownCommit {
             return false;
         }
         let branch_id = manifest.find_branch_id(self.batch);
+        let is_other_drop = |each: &DroppedPrefix| {
+            each.number == self.drop_number && self.drop_job_id.is_some_and(|id| id != each.job_id)
+        };
         let job_ids = &manifest.tree.committed_job_ids;
         // Later ingests remove the oldest job from a full list first.
         let is_job_list_complete = job_ids.len() < MAX_COMMITTED_JOB_COUNT
             || self.oldest_job_id.is_some_and(|id| job_ids.contains(&id));
         (branch_id != self.branch_id && branch_id != 0 && self.branch_id != 0)
             || manifest.tree.get_drop_number() < self.drop_number
+            || (manifest.tree.dropped_prefixes.iter()).any(is_other_drop)
             || self.newest_job_id.is_some_and(|id| is_job_list_complete && !job_ids.contains(&id))
     }
 
     /// Returns whether every history that includes this commit also includes `other`.
     pub fn includes_commit(&self, other: &Self) -> bool {
-        (self.branch_id, self.ledger_start_ms, self.newest_job_id)
-            == (other.branch_id, other.ledger_start_ms, other.newest_job_id)
+        (self.branch_id, self.ledger_start_ms, self.newest_job_id, self.drop_job_id)
+            == (other.branch_id, other.ledger_start_ms, other.newest_job_id, other.drop_job_id)
             && self.sequence >= other.sequence
             && self.batch >= other.batch
             && self.drop_number >= other.drop_number
@@ -89,6 +96,7 @@ impl Namespace {
             newest_job_id: manifest.tree.committed_job_ids.first().copied(),
             oldest_job_id: manifest.tree.committed_job_ids.last().copied(),
             is_missing: false,
+            drop_job_id: manifest.tree.dropped_prefixes.last().map(|dropped| dropped.job_id),
         }
     }
 

@@ -55,6 +55,11 @@ pub(crate) async fn has_served_other_bucket(
     checks.buffer_unordered(READ_CONCURRENCY).try_any(std::future::ready).await
 }
 
+/// Returns whether `store` has no object for `node_id`, not even a damaged one.
+pub(crate) async fn is_unregistered(store: &Store, node_id: &str) -> Result<bool, ClusterError> {
+    Ok(read_registration(store, node_id).await? == Registration::Missing)
+}
+
 pub(super) fn names_process(registration: &Registration, process_id: u64) -> bool {
     let Registration::Intact(member, details) = registration else { return false };
     member.process_id == process_id

@@ -9,20 +9,20 @@ use std::time::Duration;
 use async_trait::async_trait;
 use prost::Message;
 use tierkv_cache::CacheDirectory;
-use tierkv_engine::{Engine, RollbackGuard};
+use tierkv_engine::{Engine, KnownCommit, RollbackGuard};
 use tierkv_format::NamespaceId;
 use tokio::time::sleep;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::latest_commits::LatestCommit;
 use super::peer_sequences::fetch_peer_sequences;
 use super::state::Ownership;
 use crate::error::ClusterError;
-use crate::membership::{DirectoryHistory, LastProcess, has_served_other_bucket};
-use crate::transport::CommitList;
+use crate::membership::{DirectoryHistory, LastProcess, has_served_other_bucket, is_unregistered};
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 /// Keeps the state of the most namespaces within the size limit of a state file.
-const MAX_SAVED_COMMIT_COUNT: usize = 6000;
+const MAX_SAVED_COMMIT_COUNT: usize = 5000;
 
 /// All copies of a bucket share the state. With one for each location, nodes that have moved to a copy
 /// would serve the outdated original again.
@@ -30,12 +30,26 @@ fn get_state_name(engine: &Engine) -> String {
     format!("manifests-{:016x}", engine.get_cluster_record().cluster_id)
 }
 
+fn hash_location(engine: &Engine) -> u64 {
+    xxh3_64(engine.get_store().get_location().as_bytes())
+}
+
+/// The end of the state, which earlier releases ignore.
+#[derive(Message)]
+struct SavedCommits {
+    #[prost(message, repeated, tag = "1")]
+    commits: Vec<KnownCommit>,
+    /// See [`hash_location`].
+    #[prost(fixed64, tag = "2")]
+    location_hash: u64,
+}
+
 /// Each of the first two lists has an item for each namespace, or is empty.
 #[derive(Default)]
 pub(crate) struct SavedSequences {
     sequences: Vec<u64>,
     latest_commits: Vec<LatestCommit>,
-    known_commits: CommitList,
+    known_commits: Vec<KnownCommit>,
     last_process_id: Option<u64>,
 }
 
@@ -66,8 +80,9 @@ pub(crate) async fn load_sequences(
     let namespace_count = usize::from(engine.get_cluster_record().namespace_count);
     let number_bytes = (3 * namespace_count + 2) * size_of::<u64>();
     let (bytes, commit_bytes) = bytes.split_at(number_bytes.min(bytes.len()));
-    let known_commits = CommitList::decode(commit_bytes)
-        .map_err(|error| ClusterError::RollbackGuard(error.to_string()))?;
+    let SavedCommits { commits: mut known_commits, location_hash } =
+        SavedCommits::decode(commit_bytes)
+            .map_err(|error| ClusterError::RollbackGuard(error.to_string()))?;
     let mut sequences = Vec::from_iter(bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes));
     // Earlier releases neither write nor read the further numbers.
     let further_numbers = sequences.split_off(namespace_count.min(sequences.len()));
@@ -81,6 +96,17 @@ pub(crate) async fn load_sequences(
              one, so its manifest numbers are discarded"
         );
         return Ok(SavedSequences::default());
+    }
+    // One such commit would stop every owner, although this node has never been part of this bucket.
+    if !known_commits.is_empty()
+        && location_hash != hash_location(engine)
+        && is_unregistered(engine.get_store(), node_id).await?
+    {
+        tracing::warn!(
+            "the cache directory last served a copy of this bucket at another location, and this node \
+             is new here, so its remembered commits are discarded"
+        );
+        known_commits.clear();
     }
     let decode_commit = |&[sequence, time_ms]: &[u64; 2]| LatestCommit { sequence, time_ms };
     let latest_commits = commits.as_chunks().0.iter().map(decode_commit).collect();
@@ -99,7 +125,7 @@ pub(crate) fn restore_sequences(ownership: &Ownership, saved: SavedSequences) {
     for (namespace, commit) in ownership.node.list_namespaces().zip(saved.latest_commits) {
         ownership.adopt_commit(namespace, commit);
     }
-    saved.known_commits.commits.into_iter().for_each(|commit| ownership.remember_commit(commit));
+    saved.known_commits.into_iter().for_each(|commit| ownership.remember_commit(commit));
 }
 
 #[async_trait]
@@ -133,8 +159,9 @@ pub(crate) async fn save_sequences(
     let mut bytes = Vec::from_iter(numbers.flat_map(u64::to_le_bytes));
     let commits = (node.list_namespaces())
         .filter_map(|namespace| ownership.known_commits.get_first_commit(namespace));
+    let commits = commits.take(MAX_SAVED_COMMIT_COUNT).collect();
     bytes.extend(
-        CommitList { commits: commits.take(MAX_SAVED_COMMIT_COUNT).collect() }.encode_to_vec(),
+        SavedCommits { commits, location_hash: hash_location(&node.engine) }.encode_to_vec(),
     );
     if bytes != *saved_bytes {
         match directory.write_state(&get_state_name(&ownership.node.engine), &bytes).await {

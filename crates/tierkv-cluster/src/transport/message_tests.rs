@@ -172,6 +172,7 @@ fn largest_messages_fit_one_datagram() {
         newest_job_id: Some(maximum),
         oldest_job_id: Some(maximum),
         is_missing: true,
+        drop_job_id: Some(maximum),
     };
     let report = NamespaceReport {
         sequence: maximum,

@@ -52,8 +52,18 @@ async fn node_with_a_new_disk_refuses_a_restored_bucket_that_its_peers_recognize
 enum LostCommit {
     Delete,
     Drop,
+    /// A drop whose number the owner of the copy gives to another drop.
+    DropWithReusedNumber,
     /// A delete that follows the `repair --accept-rollback` of the copy.
     DeleteAfterRepair,
+}
+
+async fn drop_prefix_everywhere(cluster: &TestCluster, job_id: u64, prefix: &'static str) {
+    for node in cluster.list_running_nodes() {
+        for namespace in node.cluster.list_owned_namespaces() {
+            namespace.drop_prefix(job_id, prefix.into(), async { true }).await.unwrap();
+        }
+    }
 }
 
 /// Returns a crashed cluster of three nodes on an old copy. Node 2, with a new disk, has served that
@@ -63,12 +73,8 @@ async fn serve_old_copy_first(lost_commit: LostCommit) -> TestCluster {
     let (backup, repair_ms) = (cluster.copy_bucket(), cluster.env.get_unix_ms());
     cluster.start_nodes(0..3).await;
     sleep(SECOND).await;
-    if let LostCommit::Drop = lost_commit {
-        for node in cluster.list_running_nodes() {
-            for namespace in node.cluster.list_owned_namespaces() {
-                namespace.drop_prefix(1, "key".into(), async { true }).await.unwrap();
-            }
-        }
+    if let LostCommit::Drop | LostCommit::DropWithReusedNumber = lost_commit {
+        drop_prefix_everywhere(&cluster, 1, "key").await;
     } else {
         cluster.execute_everywhere(0, Request::Delete, None).await;
     }
@@ -80,6 +86,9 @@ async fn serve_old_copy_first(lost_commit: LostCommit) -> TestCluster {
     }
     cluster.remove_disk(2);
     cluster.start_nodes([2]).await;
+    if let LostCommit::DropWithReusedNumber = lost_commit {
+        drop_prefix_everywhere(&cluster, 2, "other").await;
+    }
     for counter in 2..50 {
         cluster.execute_everywhere(2, Request::Increment, Some(counter)).await;
     }
@@ -94,7 +103,12 @@ async fn is_any_key_served(cluster: &TestCluster, index: usize) -> bool {
 
 #[tokio::test(start_paused = true)]
 async fn owner_of_an_old_copy_stops_once_a_node_that_remembers_has_started() {
-    for lost_commit in [LostCommit::Delete, LostCommit::Drop, LostCommit::DeleteAfterRepair] {
+    for lost_commit in [
+        LostCommit::Delete,
+        LostCommit::Drop,
+        LostCommit::DropWithReusedNumber,
+        LostCommit::DeleteAfterRepair,
+    ] {
         let cluster = serve_old_copy_first(lost_commit).await;
         join_all([0, 1].map(|index| cluster.start_node(index))).await;
         sleep(SECOND).await;

@@ -1,6 +1,6 @@
 //! The rollback guard across changes of a node's settings.
 
-use crate::harness::{Cluster, wait_until};
+use crate::harness::{Cluster, ObjectStore, StoreKind, wait_until};
 
 #[test]
 fn node_refuses_a_backup_that_precedes_its_deletes_through_another_endpoint() {
@@ -20,4 +20,27 @@ fn node_refuses_a_backup_that_precedes_its_deletes_through_another_endpoint() {
     cluster.flags = original_flags;
     cluster.start_node(0);
     wait_until("the refusal", || cluster.read_log(0).contains("restored from an old copy"));
+}
+
+#[test]
+fn new_node_whose_directory_has_served_a_test_copy_serves_the_original() {
+    let mut original = Cluster::start(1, 1, "--shutdown-delay=0s");
+    original.stop_node(0);
+    let store = ObjectStore::start_with_url(StoreKind::StandIn, "s3://bucket/copy");
+    store.restore_objects(&original.store.read_all_objects());
+    let mut spare =
+        Cluster::start_on_store(store, 1, format!("{} --node-id=spare", original.flags));
+    spare.create_client().run_command(&["SET", "key", "test"]);
+    spare.stop_node(0);
+    // The original's sequence passes that of the copy.
+    original.start_all_nodes();
+    for _ in 0..40 {
+        original.create_client().run_command(&["SET", "key", "value"]);
+    }
+    original.stop_node(0);
+
+    std::mem::swap(&mut spare.store, &mut original.store);
+    spare.start_all_nodes();
+    let mut client = redis::Client::open(format!("redis://{}", spare.get_address(0))).unwrap();
+    assert_eq!(redis::cmd("GET").arg("key").query(&mut client), Ok("value".to_owned()));
 }
