@@ -19,7 +19,7 @@ The successor copies its activation to the other object before it serves (T3). T
 
 ## Cost
 
-One more swap in each takeover and planned move. On a store that allows one write a second to an object, it waits for the claim's second to end.
+One more swap in each takeover and planned move. On a loaded machine with S3's latency, the median write gap after a kill rose from 0.8 s to 1.0 s, in three runs each. On a store that allows one write a second to an object, it waits for the claim's second to end.
 
 The changed timing showed two older flaws that lose no data. `orphans_total` counted an object whose regular deletion ended during a scan, which is fixed.
-And if a namespace's rows are written in the first 100 ms of its epoch, a planned move misses some of its hot rows in a third of all seeds, also without this swap. That cause is not traced.
+And [a planned move can miss hot rows](planned-move-misses-early-rows.md), also without this swap.

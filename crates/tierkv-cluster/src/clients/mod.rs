@@ -74,6 +74,7 @@ impl ClientSupport<'_> {
     }
 }
 
+#[expect(clippy::large_enum_variant, reason = "it is returned once, and never stored")]
 pub(crate) enum PeerReply {
     Immediate(Body),
     /// The result is sent as a [`Body::Outcome`].

@@ -298,7 +298,7 @@ async fn replayed_datagrams_get_no_reply() {
 
 #[tokio::test(start_paused = true)]
 async fn collector_does_not_claim_a_restored_namespace() {
-    check_rule("evacuate_restored_head", async || {
+    let is_deleted_key_served = async || {
         let mut cluster = TestCluster::create(1, 6).await;
         cluster.start_nodes([0]).await;
         for _ in 0..5 {
@@ -315,8 +315,11 @@ async fn collector_does_not_claim_a_restored_namespace() {
         cluster.start_node(0).await;
         sleep(120 * SECOND).await;
         cluster.send_request(0, 0, Request::Get).await == Reply::Value(Some(1))
-    })
-    .await;
+    };
+    check_rule("evacuate_restored_head", &is_deleted_key_served).await;
+    // The rule must also hold without remembered commits (T5).
+    plant_bug(Some("guard_compares_only_sequences"));
+    assert!(!is_deleted_key_served().await);
 }
 
 #[tokio::test(start_paused = true)]

@@ -260,6 +260,11 @@ async fn later_stream_batches_do_not_hide_that_a_copy_lacks_a_drop() {
         );
     }
     if cfg!(debug_assertions) {
+        // The sequences alone must suffice, as they do for a change that no remembered commit shows.
+        tierkv_runtime::instrument::plant_bug(Some("guard_compares_only_sequences"));
+        for keeps_stream_manifests in [false, true] {
+            assert!(!is_copy_from_before_drop_served(keeps_stream_manifests).await);
+        }
         tierkv_runtime::instrument::plant_bug(Some("drop_keeps_attachment"));
         assert!(is_copy_from_before_drop_served(false).await);
     }

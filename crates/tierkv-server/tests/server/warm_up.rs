@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tierkv_format::{Compression, get_slot};
+use tierkv_runtime::Env;
 use tierkv_server::Port;
 use tierkv_store::{Fault, FaultRule, Method};
 use tokio::time::{Instant, sleep};
@@ -98,10 +99,24 @@ async fn idle_standby_does_no_io_and_needs_no_download_after_a_takeover() {
 
 #[tokio::test(start_paused = true)]
 async fn planned_move_waits_for_the_hot_rows_however_long_they_take() {
-    let deployment = create_deployment();
+    check_slow_planned_move(create_deployment(), Duration::from_secs(1)).await;
+}
+
+/// Known issue: journal/bugs/planned-move-misses-early-rows.md. A third of the runs fail.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "assertion")]
+async fn known_bug_planned_move_loads_the_hot_rows_that_were_written_at_the_start_of_an_epoch() {
+    for seed in 0..40 {
+        let node_envs = (0..2).map(|index| Env::for_test(2 * seed + index)).collect();
+        let deployment = Deployment { node_envs, ..create_deployment() };
+        check_slow_planned_move(deployment, Duration::from_millis(10 * (seed % 3))).await;
+    }
+}
+
+/// The rows are written `write_delay` after the owner's start.
+async fn check_slow_planned_move(deployment: Deployment, write_delay: Duration) {
     let nodes: [Node; 1] = deployment.start_nodes().await;
-    // With writes in the first 100 ms of an epoch, the successor misses some hot rows for a third of all seeds.
-    sleep(Duration::from_secs(1)).await;
+    sleep(write_delay).await;
     create_hot_set(&nodes).await;
     let (successor, start_time) = (deployment.start_node(1).await, Instant::now());
     let mut rule = FaultRule::new(Fault::Latency(Duration::from_secs(2)));
