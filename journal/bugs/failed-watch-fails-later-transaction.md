@@ -1,9 +1,9 @@
 # A failed `WATCH` gives a later, unrelated transaction `CROSSSLOT`
 
-- ID: 0.3/clients-16
-- State: partly fixed
+- ID: 0.3/clients-16, 0.3/limits-check-5
+- State: fixed
 - Found by: an independent model tester
-- Test: `transaction_after_a_failed_watch_is_aborted_and_can_be_repeated` in `crates/tierkv-server/tests/server/lost_watches.rs`
+- Test: `transaction_after_a_failed_watch_is_aborted_and_can_be_repeated` and `declared_client_can_watch_after_a_failed_watch` in `crates/tierkv-server/tests/server/lost_watches.rs`
 
 ## Symptom
 
@@ -17,9 +17,8 @@ The entry node kept the slot of the failed watch, and compared it with the trans
 
 After a failed `WATCH`, the next `EXEC` is aborted before its slots are compared: it gets nil, or `UNAVAILABLE` with `ONCE`. Dropping the watch instead would let a client that ignores the error commit without it.
 
+At first, a declared client's next `WATCH` counted as a second one, and got `ERR`. Such a client sends one `WATCH` for each transaction, so a new one now replaces the failed one.
+
 ## Cost
 
 That one transaction must be repeated.
-
-**Still open** (0.3/limits-check-5). A declared client's next `WATCH` counts as a second one and gets `ERR`, and the transaction after that `NOWATCH`. Nothing is applied wrongly.
-`known_bug_declared_client_can_watch_after_a_failed_watch` is expected to fail. No fix was tried.

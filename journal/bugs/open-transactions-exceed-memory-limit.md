@@ -1,9 +1,9 @@
 # Small open transactions have no total limit
 
 - ID: 0.3/stress-9
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: the expected failure `test_known_bug_small_open_transactions_are_bounded` in `tests/known_bugs/test_memory.py`
+- Test: `test_small_open_transactions_are_bounded` in `tests/known_bugs/test_memory.py`
 
 ## Symptom
 
@@ -15,4 +15,8 @@ A transaction below 64 KiB is exempt from refusal and eviction.
 
 ## Fix
 
-Not tried. `max_connections` bounds the total.
+While the client buffers are exhausted, a transaction or its watches get `OOM` above 4 KiB. So the exempt ones take about as much as the input buffers of their connections.
+
+## Cost
+
+In that state, transactions between 4 and 64 KiB are refused. Idle ones of that size are still not closed, so they can keep the buffers exhausted.

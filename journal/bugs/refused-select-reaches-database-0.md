@@ -16,6 +16,7 @@ It continues after a refused `SELECT`, and the connection stayed usable.
 ## Fix
 
 After a `SELECT` of another database, commands that use data are refused until `SELECT 0` or `RESET`.
+At first a `SELECT` in a discarded transaction had that effect too. `DISCARD` now restores the earlier state.
 
 ## Cost
 

@@ -21,10 +21,7 @@ def check_peaks(deployment: Deployment, limit_mib: int) -> None:
     check_promise(peak_mib <= 1.2 * limit_mib, f"{peak_mib} MiB with a limit of {limit_mib} MiB")
 
 
-@pytest.mark.known_bug("0.3/stress-9")
-def test_known_bug_small_open_transactions_are_bounded(
-    deployment: Deployment, has_trigger: bool
-) -> None:
+def test_small_open_transactions_are_bounded(deployment: Deployment, has_trigger: bool) -> None:
     deployment.create_cluster(memory_limit="256MiB")
     commands: list[Command] = [("MULTI",), *[("SET", "key", "x" * 5000)] * 12]
     for _ in range(7000):

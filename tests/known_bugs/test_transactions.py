@@ -35,8 +35,7 @@ def check_watch_holds(
     check_promise(value is None, "the transaction restored the deleted key")
 
 
-@pytest.mark.known_bug("0.3/connectors-3")
-def test_known_bug_resent_transaction_does_not_commit_after_its_abort(
+def test_resent_transaction_does_not_commit_after_its_abort(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     proxy = deployment.enter_context(ClosingProxy(deployment.shard_ports[0]))
@@ -49,8 +48,7 @@ def test_known_bug_resent_transaction_does_not_commit_after_its_abort(
     check_watch_holds(deployment, pipeline)
 
 
-@pytest.mark.known_bug("0.3/connectors-3")
-def test_known_bug_lost_watch_refuses_a_transaction_of_other_keys(
+def test_lost_watch_refuses_a_transaction_of_other_keys(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     proxy = deployment.enter_context(ClosingProxy(deployment.shard_ports[0]))
@@ -64,8 +62,7 @@ def test_known_bug_lost_watch_refuses_a_transaction_of_other_keys(
     check_watch_holds(deployment, pipeline)
 
 
-@pytest.mark.known_bug("0.3/connectors-3")
-def test_known_bug_second_watch_of_a_declared_client_does_not_hide_a_lost_one(
+def test_second_watch_of_a_declared_client_does_not_hide_a_lost_one(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     proxy = deployment.enter_context(ClosingProxy(deployment.shard_ports[0]))
@@ -104,8 +101,7 @@ def check_pooled_watches_hold(
             list(executor.map(commit_transaction, itertools.count(), pipelines))
 
 
-@pytest.mark.known_bug("0.3/connectors-2")
-def test_known_bug_each_lost_watch_of_one_key_refuses_its_transaction(
+def test_each_lost_watch_of_one_key_refuses_its_transaction(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     deployment.configure_nodes([1], entry_only="true")

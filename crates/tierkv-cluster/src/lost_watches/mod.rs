@@ -36,6 +36,8 @@ pub struct LostWatches {
     membership: Arc<Membership>,
     transport: Arc<Transport>,
     state: Mutex<State>,
+    /// Keeps two calls of [`Self::record_next_loss`] from choosing the same position.
+    counting_lock: Mutex<()>,
     /// Mirrors the log, so that a transaction takes no shared lock while that is empty.
     has_losses: AtomicBool,
     new_loss: Notify,
@@ -43,8 +45,8 @@ pub struct LostWatches {
 
 impl LostWatches {
     pub(crate) fn new(membership: Arc<Membership>, transport: Arc<Transport>) -> Self {
-        let (state, has_losses, new_loss) = Default::default();
-        Self { membership, transport, state, has_losses, new_loss }
+        let (state, counting_lock, has_losses, new_loss) = Default::default();
+        Self { membership, transport, state, counting_lock, has_losses, new_loss }
     }
 
     /// Records that a connection or link has closed while it watched `positions`.
@@ -55,6 +57,16 @@ impl LostWatches {
             expiry_time,
             is_local: true,
         }));
+    }
+
+    /// Records a loss at the one of `positions` whose latest loss is the oldest, so that they count losses.
+    pub fn record_next_loss(&self, positions: impl Iterator<Item = Position>) {
+        let _guard = self.counting_lock.lock();
+        let position = {
+            let state = self.state.lock();
+            positions.min_by_key(|position| state.log.find_expiry_time(*position))
+        };
+        self.record_losses(position);
     }
 
     /// Returns whether a watch of `position` was lost recently, and after `start_time`.

@@ -121,7 +121,8 @@ impl BatchRunner {
     /// A read has one only for its failure.
     pub fn count_delayable_replies(&self, replies: &ReplyQueue) -> u64 {
         let get_end = |last_sequence: Option<u64>| last_sequence.map_or(0, |last| last + 1);
-        let failed_read_end = self.read_end_sequence.min(get_end(replies.last_failure_sequence));
+        let failed_read_end =
+            self.read_end_sequence.min(get_end(replies.get_last_failure_sequence()));
         let indeterminate_end = get_end(replies.get_last_indeterminate_sequence());
         replies.get_first_sequence().saturating_sub(failed_read_end.max(indeterminate_end))
     }

@@ -5,13 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tierkv_format::Position;
+use tierkv_format::key::get_position_slot;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::time::Instant;
 
 use super::library::Library;
 use super::write::Script;
 use super::{Flow, HandlerResult, Refusal, Session};
-use crate::connection::Request;
+use crate::connection::{Request, get_slot_marker};
 
 /// A client name with this prefix declares that every writing `EXEC` has a watch.
 const DECLARED_NAME_PREFIX: &str = "tierkv-watch";
@@ -21,11 +22,28 @@ const MAX_DETECTION_DELAY: Duration = Duration::from_secs(10);
 const MAX_RESEND_DELAY: Duration = Duration::from_secs(120);
 /// A connection with more refused keys forgets the earlier ones, which may then be refused again.
 const MAX_REFUSED_KEY_COUNT: usize = 1024;
+/// The number of a slot's losses that nodes count, for a library that resends transactions.
+const MAX_SLOT_LOSS_COUNT: u64 = 64;
+/// A close within this time of a transaction's `EXEC` may have lost its reply.
+const MAX_REPLY_DELAY: Duration = Duration::from_secs(30);
 
 const UNDECLARED_ERROR: &str = "ERR this library drops a WATCH when it reconnects; use a separate \
     client whose name starts with 'tierkv-watch', or a user with require_watch";
 const SECOND_WATCH_ERROR: &str = "ERR a reconnect would lose the earlier WATCH of this connection; \
     send UNWATCH, and name all keys of a transaction in one WATCH";
+
+/// An `EXEC` that has ended a watch, and is not known to have committed.
+#[derive(Clone, Copy)]
+struct WatchedExec {
+    slot: u16,
+    reply_sequence: u64,
+    time: Instant,
+}
+
+/// Returns the positions that stand for the first, second and further recent losses in `slot`.
+fn list_slot_losses(slot: u16) -> impl Iterator<Item = Position> {
+    (0..MAX_SLOT_LOSS_COUNT).map(move |index| get_slot_marker(slot) - index)
+}
 
 #[derive(Default)]
 pub(super) struct WatchGuard {
@@ -36,6 +54,7 @@ pub(super) struct WatchGuard {
     has_pinged: bool,
     /// The keys of the open watch.
     positions: BTreeSet<Position>,
+    last_exec: Option<WatchedExec>,
     /// The latest `WATCH` broke W10. Some libraries ignore its error.
     is_watch_refused: bool,
     connect_time: Option<Instant>,
@@ -67,6 +86,17 @@ impl WatchGuard {
         self.has_pinged = true;
     }
 
+    fn get_watched_slot(&self) -> Option<u16> {
+        self.positions.first().map(|position| get_position_slot(*position))
+    }
+
+    /// Call it for each `EXEC`, before [`Self::end_watch`].
+    pub fn record_exec(&mut self, reply_sequence: u64) {
+        if let Some(slot) = self.get_watched_slot() {
+            self.last_exec = Some(WatchedExec { slot, reply_sequence, time: Instant::now() });
+        }
+    }
+
     pub fn end_watch(&mut self) {
         (self.positions, self.is_watch_refused) = Default::default();
     }
@@ -94,7 +124,12 @@ impl Session {
         }
         let keys = request.hash_keys(self.worker.server.key_hasher);
         let positions: BTreeSet<_> = keys.map(|key| key.position).collect();
-        let (is_declared, guard) = (self.is_watch_required(), &mut self.watch_guard);
+        let is_declared = self.is_watch_required();
+        // A library sends no `UNWATCH` after the error of a `WATCH`, and a declared one sends no second `WATCH`.
+        if is_declared && self.proxy.as_ref().is_some_and(|proxy| proxy.has_watch_failed()) {
+            self.take_watches();
+        }
+        let guard = &mut self.watch_guard;
         let error = if is_declared {
             // The attempt after a refusal passes, so that a forgotten UNWATCH does not block for good.
             (!guard.is_watch_refused && !guard.positions.is_empty()).then_some(SECOND_WATCH_ERROR)
@@ -126,29 +161,40 @@ impl Session {
     }
 
     /// Returns why the `EXEC` of `script` gets `NOWATCH`, if it does.
-    pub(super) fn find_missing_watch(&mut self, script: &Script) -> Option<&'static str> {
+    pub(super) fn find_missing_watch(
+        &mut self,
+        script: &Script,
+        slot: Option<u16>,
+    ) -> Option<&'static str> {
         // A script has watches only if its `EXEC` has passed this check and was then blocked.
         if self.is_link() || script.is_read_only() || !script.watches.is_empty() {
             return None;
         }
-        let guard = &self.watch_guard;
+        let (is_declared, guard) = (self.is_watch_required(), &self.watch_guard);
         if guard.is_watch_refused {
             return Some("the WATCH of this transaction was refused");
-        } else if self.is_watch_required() {
-            return (guard.positions.is_empty() && !is_bug_planted("declared_exec_needs_no_watch"))
+        } else if is_declared && guard.positions.is_empty() {
+            return (!is_bug_planted("declared_exec_needs_no_watch"))
                 .then_some("this connection is declared to watch, but has no WATCH");
+        } else if is_declared && !guard.resends_transactions {
+            return None;
         }
         let unwatched_positions = (script.get_positions().iter().map(|(position, _)| *position))
             .filter(|position| !guard.positions.contains(position));
         let lost_watches = self.worker.server.cluster.get_lost_watches();
-        let lost_positions = Vec::from_iter(unwatched_positions.filter(|position| {
+        let is_lost = |position: &Position| {
             lost_watches.has_recent_loss(*position, guard.refusal_times.get(position).copied())
-        }));
+        };
+        let mut lost_positions = Vec::from_iter(unwatched_positions.filter(is_lost));
+        // A resent transaction need not name the watched key. Each loss may be that of another caller.
+        if guard.resends_transactions && guard.positions.is_empty() {
+            lost_positions.extend(slot.and_then(|slot| list_slot_losses(slot).find(is_lost)));
+        }
         let reason = if !lost_positions.is_empty()
             || (guard.refusal_time.is_none() && is_bug_planted("first_exec_finds_lost_watch"))
         {
             record_probe("server.lost_watch_refused");
-            "a connection that watched one of the keys was lost"
+            "a connection that watched one of the keys, or their slot, was lost"
         } else if guard.positions.is_empty() && self.may_resend_after_crash() {
             "a node has crashed, so a WATCH may be lost"
         } else {
@@ -182,11 +228,35 @@ impl Session {
         })
     }
 
-    /// Records the open watch of a connection that is closing. W10 covers a declared one.
+    /// Call it when all replies have been released. `output` ends with the latest one. A resent `EXEC` whose
+    /// first attempt has committed has lost no watch that matters.
+    #[inline]
+    pub(crate) fn record_last_reply(&mut self, output: &[u8]) {
+        self.watch_guard.last_exec.take_if(|exec| {
+            self.replies.get_last_failure_sequence() != Some(exec.reply_sequence)
+                && !output.ends_with(b"*-1\r\n")
+                && !output.ends_with(b"_\r\n")
+        });
+    }
+
+    /// Records the open watch of a connection that is closing. W10 covers a declared one, unless its library
+    /// resends commands, which can put a reconnect between two `WATCH` commands.
     pub(super) fn report_lost_watch(&self) {
-        if !self.is_watch_required() {
-            let positions = self.watch_guard.positions.iter().copied();
-            self.worker.server.cluster.get_lost_watches().record_losses(positions);
+        let (guard, is_declared) = (&self.watch_guard, self.is_watch_required());
+        let lost_watches = self.worker.server.cluster.get_lost_watches();
+        if !is_declared || guard.resends_transactions {
+            lost_watches.record_losses(guard.positions.iter().copied());
+        }
+        if is_declared || !guard.resends_transactions {
+            return;
+        }
+        // Only a further command shows that the client has received the reply.
+        let unconfirmed_exec = guard.last_exec.filter(|exec| {
+            exec.reply_sequence + 1 >= self.replies.get_next_sequence()
+                && exec.time.elapsed() < MAX_REPLY_DELAY
+        });
+        if let Some(slot) = guard.get_watched_slot().or(unconfirmed_exec.map(|exec| exec.slot)) {
+            lost_watches.record_next_loss(list_slot_losses(slot));
         }
     }
 

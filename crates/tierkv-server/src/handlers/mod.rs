@@ -124,6 +124,8 @@ pub(crate) struct Session {
     has_direct_routing: bool,
     /// The latest `SELECT` named a database that does not exist.
     has_other_database: bool,
+    /// Its value at the latest `MULTI`.
+    had_other_database: bool,
     pub load_gate: LoadGate,
     pub reply_gate: ReplyGate,
     /// No further command starts; the connection closes once the earlier ones are answered.
@@ -180,6 +182,7 @@ impl Session {
             port: Port::Cluster,
             has_direct_routing: false,
             has_other_database: false,
+            had_other_database: false,
             load_gate: LoadGate::default(),
             reply_gate: ReplyGate::default(),
             is_closing: false,

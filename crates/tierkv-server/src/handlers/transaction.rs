@@ -16,6 +16,8 @@ use crate::monitoring::CommandLabel;
 /// Limits the queued commands of a transaction, and separately its watched keys.
 const MAX_TRANSACTION_BYTES: usize = 64 << 20;
 const SMALL_TRANSACTION_BYTES: usize = 64 * 1024;
+/// While the client buffers are exhausted, a transaction may have this size. Each connection can have one.
+const MAX_EXEMPT_BYTES: usize = 4 * 1024;
 const WATCH_OVERHEAD_BYTES: usize = 128;
 
 #[derive(Default)]
@@ -49,6 +51,7 @@ impl Session {
         let mut transaction = Box::<OpenTransaction>::default();
         transaction.script.is_transaction = true;
         self.transaction = Some(transaction);
+        self.had_other_database = self.has_other_database;
         self.get_writer().write_ok();
         Ok(self.finish_immediate(request))
     }
@@ -83,6 +86,7 @@ impl Session {
             CommandId::Quit | CommandId::Reset => self.start_other_command(request),
             CommandId::Discard => {
                 self.transaction = None;
+                self.has_other_database = self.had_other_database;
                 self.take_watches();
                 self.get_writer().write_ok();
                 Ok(self.finish_immediate(request))
@@ -149,7 +153,8 @@ impl Session {
         let has_watch = watched_slot.is_some() || proxy_watch.is_some();
         transaction.script.needs_once_element = transaction.script.once.is_some()
             && self.needs_once_element(&transaction.script, has_watch);
-        let mut missing_watch = self.find_missing_watch(&transaction.script);
+        let mut missing_watch = self.find_missing_watch(&transaction.script, transaction.slot);
+        self.watch_guard.record_exec(self.replies.get_next_sequence());
         // A library may have resent a transaction that has committed. Its request record then answers.
         if transaction.script.once.is_some() && self.is_watch_required() {
             transaction.script.is_lookup_only |= missing_watch.take().is_some();
@@ -292,7 +297,7 @@ pub(super) fn check_size(size_bytes: usize, is_client_memory_exhausted: bool) ->
         Err(Refusal::Formatted(format!(
             "ERR a transaction is limited to {MAX_TRANSACTION_BYTES} bytes"
         )))
-    } else if is_client_memory_exhausted && size_bytes > SMALL_TRANSACTION_BYTES {
+    } else if is_client_memory_exhausted && size_bytes > MAX_EXEMPT_BYTES {
         Err(Refusal::Formatted(Failure::ClientBuffersFull.describe(0).to_string()))
     } else {
         Ok(())

@@ -164,7 +164,15 @@ async fn connection_that_selects_another_database_reaches_no_data() {
             ("SELECT 1", "+QUEUED"),
             ("SET k 1", "-ERR only database 0"),
             ("EXEC", "-EXECABORT"),
+            ("MULTI", "+OK"),
+            ("SELECT 0", "+QUEUED"),
+            ("DISCARD", "+OK"),
+            ("GET k", "-ERR only database 0"),
             ("RESET", "+RESET"),
+            ("GET k", "$0"),
+            ("MULTI", "+OK"),
+            ("SELECT 1", "+QUEUED"),
+            ("DISCARD", "+OK"),
             ("GET k", "$0"),
         ];
         client.check_pipeline(&steps).await;

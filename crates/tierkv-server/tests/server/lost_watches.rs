@@ -270,10 +270,29 @@ async fn transaction_after_a_failed_watch_is_aborted_and_can_be_repeated() {
     }
 }
 
-/// Known issue: journal/bugs/failed-watch-fails-later-transaction.md
+/// A program with one client for each job closes it directly after its `EXEC`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the failed WATCH refused the next one")]
-async fn known_bug_declared_client_can_watch_after_a_failed_watch() {
+async fn close_after_an_exec_refuses_the_slot_only_if_that_has_not_committed() {
+    let [node] = Deployment::default().start_nodes().await;
+    let library = ["CLIENT SETINFO LIB-NAME redis-py", "CLIENT SETINFO LIB-VER 7.4.0"];
+    let mut other = connect_with(&node, Port::Shard, &library).await;
+    for (conflict, result, expected) in
+        [("GET {a}1", COMMITTED, COMMITTED), ("SET {a}1 2", "*null", "-NOWATCH")]
+    {
+        let mut client = connect_with(&node, Port::Shard, &library).await;
+        client.call("WATCH {a}1").await;
+        other.call(conflict).await;
+        check_transaction(&mut client, "{a}2", result).await;
+        drop(client);
+        sleep(PROPAGATION_TIME).await;
+        check_transaction(&mut other, "{b}2", COMMITTED).await;
+        check_transaction(&mut other, "{a}2", expected).await;
+        check_transaction(&mut other, "{a}2", COMMITTED).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn declared_client_can_watch_after_a_failed_watch() {
     let deployment = Deployment::default();
     let [entry, owner, _other] = deployment.start_nodes().await;
     let mut client = connect_with(&entry, Port::Proxy, &["CLIENT SETNAME tierkv-watch"]).await;
@@ -282,4 +301,5 @@ async fn known_bug_declared_client_can_watch_after_a_failed_watch() {
     assert!(reply.starts_with("-UNAVAILABLE"), "{reply}");
     let reply = client.call(&format!("WATCH {}", entry.find_owned_key())).await;
     assert_eq!(reply, "+OK", "the failed WATCH refused the next one");
+    check_transaction(&mut client, &entry.find_owned_key(), COMMITTED).await;
 }

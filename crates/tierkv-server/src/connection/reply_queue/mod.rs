@@ -72,7 +72,7 @@ pub(crate) struct ReplyQueue {
     /// When a read last failed because waiting had shortened its timeout.
     pub(super) last_overdue_time: Option<Instant>,
     last_indeterminate_sequence: Option<u64>,
-    pub(super) last_failure_sequence: Option<u64>,
+    last_failure_sequence: Option<u64>,
     /// The sequence number after the latest `INDETERMINATE` and the failures that directly follow it.
     failure_end_sequence: Option<u64>,
     write_reply_time: Option<Instant>,
@@ -104,6 +104,10 @@ impl ReplyQueue {
     #[inline]
     pub fn get_next_sequence(&self) -> u64 {
         self.get_first_sequence() + self.entries.get_count() as u64
+    }
+
+    pub fn get_last_failure_sequence(&self) -> Option<u64> {
+        self.last_failure_sequence
     }
 
     /// Returns the sequence number of the latest command whose reply was `INDETERMINATE`.

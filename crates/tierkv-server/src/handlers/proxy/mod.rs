@@ -44,6 +44,12 @@ pub(crate) struct Proxy {
     pub is_contended: bool,
 }
 
+impl Proxy {
+    pub(super) fn has_watch_failed(&self) -> bool {
+        self.watch.as_ref().is_some_and(|watch| watch.remote.has_failed())
+    }
+}
+
 impl Session {
     /// Makes this a session of the endpoint or the shard port, before its first command.
     pub fn enable_proxy(&mut self) {
