@@ -1,9 +1,9 @@
 # Clients can take every file descriptor of a node
 
 - ID: 0.3/connectors-14
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: the expected failure `test_known_bug_clients_cannot_take_all_file_descriptors` in `tests/known_bugs/test_failovers.py`
+- Test: `test_clients_cannot_take_all_file_descriptors` in `tests/known_bugs/test_failovers.py`
 
 ## Symptom
 
@@ -15,4 +15,8 @@ Only the disk cache reads the limit. `max_connections` is not lowered to fit it.
 
 ## Fix
 
-Not tried. The shipped systemd unit sets a sufficient limit.
+Clients may take half of the hard limit, whatever `max_connections` is. `INFO` and the status show the limit that applies.
+
+## Cost
+
+With a hard limit below 20,000, a node refuses connections before the default `max_connections`.

@@ -96,8 +96,7 @@ def test_known_bug_rebooted_witness_ends_a_block_with_presume_exit(
     check_writes_resume(deployment, tags, 2, 15)
 
 
-@pytest.mark.known_bug("0.3/connectors-14")
-def test_known_bug_clients_cannot_take_all_file_descriptors(
+def test_clients_cannot_take_all_file_descriptors(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     """The limit applies to the node from its start, so that it can lower `max_connections`."""

@@ -42,6 +42,8 @@ pub struct ServerConfig {
     /// The memory of all connections' buffers.
     pub client_buffer_bytes: usize,
     pub max_connections: LiveSetting<usize>,
+    /// The file descriptors that client connections may take. It lowers `max_connections`.
+    pub max_client_descriptors: usize,
     /// The percentage of a thread that serves reads in which writes with a lasting backlog may start.
     pub backfill_percent: LiveSetting<usize>,
     pub slowlog_threshold: LiveSetting<Duration>,
@@ -49,6 +51,12 @@ pub struct ServerConfig {
     pub audit_file: Option<Arc<AuditFile>>,
     /// The names and values that `CONFIG GET` reports. They must not hold secrets.
     pub settings: Vec<(String, String)>,
+}
+
+impl ServerConfig {
+    pub fn get_connection_limit(&self) -> usize {
+        self.max_connections.get().min(self.max_client_descriptors)
+    }
 }
 
 impl Default for ServerConfig {
@@ -68,6 +76,7 @@ impl Default for ServerConfig {
             shard_address: ("127.0.0.1".into(), 11000),
             client_buffer_bytes: 512 << 20,
             max_connections: 10_000.into(),
+            max_client_descriptors: usize::MAX,
             backfill_percent: 6.into(),
             slowlog_threshold: Duration::from_millis(250).into(),
             users: Users::default(),

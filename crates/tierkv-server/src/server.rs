@@ -225,7 +225,7 @@ impl Server {
     }
 
     pub(crate) fn admit_connection(&self) -> Option<ConnectionPermit> {
-        let increment = |count| (count < self.config.max_connections.get()).then_some(count + 1);
+        let increment = |count| (count < self.config.get_connection_limit()).then_some(count + 1);
         let result =
             self.connection_count.fetch_update(Ordering::Relaxed, Ordering::Relaxed, increment);
         let permit = result.ok().map(|_| ConnectionPermit(self.connection_count.clone()));

@@ -89,7 +89,7 @@ impl Server {
             }
             "Clients" => {
                 add("connected_clients", &self.connections.len());
-                add("maxclients", &self.config.max_connections.get());
+                add("maxclients", &self.config.get_connection_limit());
             }
             "Memory" => {
                 let resident_bytes = ProcessStatistics::read().resident_memory_bytes;

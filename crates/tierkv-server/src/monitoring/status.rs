@@ -28,7 +28,7 @@ define_statistics! {
         connections: usize => Gauge,
         /// Connections that their client closed with an unanswered write, which may still apply.
         abandoned_connections: usize => Gauge,
-        /// The setting `max_connections`.
+        /// The setting `max_connections`, or less if the limit on open files requires it.
         connection_limit: usize => Gauge,
         /// Links on which other nodes forward commands to this one.
         inbound_peer_links: usize => Gauge,
@@ -113,7 +113,7 @@ impl Server {
             threads: self.worker_metrics.lock().len(),
             connections: self.connections.len(),
             abandoned_connections: Arc::strong_count(&self.abandonment_token) - 1,
-            connection_limit: self.config.max_connections.get(),
+            connection_limit: self.config.get_connection_limit(),
             inbound_peer_links: self.links.count_inbound_links(),
             unreachable_peers: unreachable_peers.into_iter().map(|node_id| (node_id, 1)).collect(),
             connections_total: self.last_client_id.load(Ordering::Relaxed),

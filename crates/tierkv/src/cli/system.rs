@@ -81,6 +81,12 @@ pub fn raise_open_file_limit() -> Result<()> {
         .context("cannot raise the limit on open files")
 }
 
+/// Returns the share of client connections in the limit on open files, once that has been raised. The SSD
+/// cache, the peers and the store share the rest.
+pub fn get_max_client_descriptors() -> usize {
+    getrlimit(Resource::Nofile).maximum.map_or(usize::MAX, |count| (count / 2) as usize)
+}
+
 /// A core dump would hold keys and values beyond the erasure deadline. `prlimit` can raise the limit.
 pub fn disable_core_dumps() -> Result<()> {
     setrlimit(Resource::Core, Rlimit { current: Some(0), ..getrlimit(Resource::Core) })

@@ -222,6 +222,7 @@ impl ServeOptions {
         }
         node.cluster.validate()?;
         node.server.max_connections = self.max_connections.into();
+        node.server.max_client_descriptors = crate::cli::system::get_max_client_descriptors();
         node.server.backfill_percent = self.backfill_percent.into();
         node.server.slowlog_threshold = self.slowlog_threshold.into();
         node.server.users = users;
