@@ -15,7 +15,7 @@ The write gate checked and recorded only the declared keys.
 
 ## Fix
 
-Rule A10. Each slot has the times of its latest write, delete and script with unknown keys, under a lock that every write holds until it is queued. A script checks the first two, and every other write the third.
+Rule A10, with the model `script_conflicts.rs`. Each slot has the times of its latest write, delete and script with unknown keys, under a lock that every write holds until it is queued. A script checks the first two, and every other write the third.
 
 Recording the keys at evaluation would be too late for a script that waits for a load. But a script that has already run under that lock, on its declared keys alone, is recorded by key. Otherwise every script would hold the other writes of its slot.
 A read of an undeclared key counts too, because a script can skip a delete when it finds no key.
