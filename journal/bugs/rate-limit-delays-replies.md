@@ -26,6 +26,7 @@ With only that, the sink still replayed for ever, because one `socket_timeout` c
 
 A second tester broke the first version twice. GLIDE does not close after a timeout, so writes that had waited over 5 s restored 345 of 950 deleted keys. Refusing such a write behind a conflict [missed evicted ones](rate-limited-write-replaces-later-write.md) and [failed healthy pipelines](unrelated-deletes-fail-rate-limited-pipeline.md).
 So a command that has waited 1 s starts as a debt, and its reply waits. A command whose token is over 4.5 s away is refused, because its client would time out and resend it.
+A third tester restored 266 deleted keys through large replies, which ended the debt, and delayed one large reply by 13 s, because each token released the average size. Now a token releases one whole reply, and replies beyond the memory limit leave early.
 And a slowed pipeline outlasted a graceful stop, so redis-py applied half of it twice. The limit no longer applies on a draining node.
 
 ## Cost

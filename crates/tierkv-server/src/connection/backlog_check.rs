@@ -142,7 +142,7 @@ impl BacklogCheck {
     }
 
     /// Returns whether enough input has arrived since the first call in this stage. `required_bytes` cover
-    /// the shipped load balancer. `preferred_bytes` cover other proxies, and apply only with spare memory.
+    /// the shipped load balancer. `preferred_bytes` cover other proxies, and apply only with spare memory and time.
     fn try_read(
         &mut self,
         required_bytes: u64,
@@ -150,7 +150,9 @@ impl BacklogCheck {
         state: BacklogState,
         now: Instant,
     ) -> bool {
-        let is_preferred = state.has_spare_memory && !state.is_input_blocked;
+        let is_preferred = state.has_spare_memory
+            && !state.is_input_blocked
+            && now < self.stage_time + 2 * self.hold_duration;
         let target = self.read_target.get_or_insert(ReadTarget {
             start_bytes: state.received_bytes,
             end_offset: state.read_offset + required_bytes,

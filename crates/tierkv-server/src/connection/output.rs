@@ -10,6 +10,7 @@ use tokio::time::Instant;
 
 use super::byte_queue::ByteQueue;
 use super::transport::Transport;
+use super::unpaid_replies::UnpaidReplies;
 
 /// During a backlog, this many bytes of the replies are kept back as probes for a close (A9).
 const MAX_PROBE_BYTES: usize = 16;
@@ -25,8 +26,7 @@ pub(super) struct Output {
     needs_flush: bool,
     /// The number of bytes at the end of `queue` that are kept back, and until when.
     probe_bytes: Option<(usize, Instant)>,
-    /// The number of replies at the end of `queue` that wait for the rate limit, and their estimated size.
-    unpaid_replies: (u64, usize),
+    pub unpaid_replies: UnpaidReplies,
 }
 
 impl Output {
@@ -59,21 +59,12 @@ impl Output {
 
     #[inline]
     pub fn get_unpaid_bytes(&self) -> usize {
-        self.unpaid_replies.1
+        self.unpaid_replies.get_byte_count()
     }
 
-    /// Keeps back the last `unpaid_count` replies, after `added_count` of `added_bytes` have been released.
-    #[inline]
-    pub fn retain_unpaid_replies(
-        &mut self,
-        unpaid_count: u64,
-        added_count: u64,
-        added_bytes: usize,
-    ) {
-        let (count, byte_count) = self.unpaid_replies;
-        let (count, byte_count) = (count + added_count, (byte_count + added_bytes) as u64);
-        let unpaid_count = unpaid_count.min(count);
-        self.unpaid_replies = (unpaid_count, (byte_count * unpaid_count / count.max(1)) as usize);
+    /// Keeps back the replies that follow the first `old_bytes` of the queue.
+    pub fn retain_unpaid_replies(&mut self, old_bytes: usize) {
+        self.unpaid_replies.add_replies(&self.queue.get_bytes()[old_bytes..]);
     }
 
     #[inline]
@@ -100,7 +91,7 @@ impl Output {
     /// Lets the next [`Self::send_bytes`] send one of the bytes that are kept back, if there is one.
     pub fn release_probe_byte(&mut self) {
         self.set_probe_bytes(self.get_probe_bytes().saturating_sub(1));
-        self.unpaid_replies.1 = self.unpaid_replies.1.saturating_sub(1);
+        self.unpaid_replies.release_byte();
     }
 
     /// Keeps the bytes back for a further [`PROBE_RETENTION`].

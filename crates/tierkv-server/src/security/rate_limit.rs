@@ -141,7 +141,9 @@ pub(crate) struct RateCredit {
     wait: Option<TokenWait>,
     /// Since when the next command waits.
     delay_start_time: Option<Instant>,
-    /// The client is connected, and the connection has memory for further delayed replies.
+    /// The part of the debt that has been paid since [`Self::take_paid_count`].
+    paid_count: u64,
+    /// The client is connected.
     pub allows_debt: bool,
 }
 
@@ -149,11 +151,6 @@ impl RateCredit {
     pub fn set_limiter(&mut self, limiter: Option<Arc<RateLimiter>>, node_start_time: Instant) {
         *self = Self::default();
         self.limiter = limiter.map(|limiter| (limiter, node_start_time));
-    }
-
-    #[inline]
-    pub fn is_limited(&self) -> bool {
-        self.limiter.is_some()
     }
 
     #[inline]
@@ -171,6 +168,10 @@ impl RateCredit {
     #[inline]
     pub fn get_debt_count(&self) -> u64 {
         self.debt_count
+    }
+
+    pub fn take_paid_count(&mut self) -> u64 {
+        std::mem::take(&mut self.paid_count)
     }
 
     /// The command that changes the user finds no token.
@@ -244,6 +245,7 @@ impl RateCredit {
         if paid_count > 0 {
             limiter.debt.lock().command_count -= paid_count;
             self.debt_count -= paid_count;
+            self.paid_count += paid_count;
         }
         if paid_count < self.reserved_count {
             self.token_count += self.reserved_count - paid_count;

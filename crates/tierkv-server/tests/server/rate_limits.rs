@@ -245,6 +245,33 @@ async fn write_that_waits_beyond_a_client_timeout_undoes_no_later_write() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn large_replies_delay_neither_a_write_nor_each_other() {
+    let [node] = create_deployment().start_nodes().await;
+    let (mut client, mut other) = (
+        connect_as(&node, Port::Proxy, "slow").await,
+        connect_as(&node, Port::Proxy, "free").await,
+    );
+    other.call(&format!("SET klarge {}", "x".repeat(200_000))).await;
+    for commands in
+        [[vec!["GET klarge"; 100], vec!["INCR k"]], [vec!["GET klarge"; 3], vec!["INCR k"; 100]]]
+    {
+        let commands = commands.concat();
+        other.call("DEL k").await;
+        client.send(&commands).await;
+        let receive_replies = async {
+            for _ in &commands {
+                timeout(Duration::from_millis(1100), client.receive()).await.unwrap();
+            }
+        };
+        let check_write = async {
+            sleep(Duration::from_millis(1500)).await;
+            assert_eq!(other.call("EXISTS k").await, ":1");
+        };
+        tokio::join!(receive_replies, check_write);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn draining_node_finishes_a_limited_pipeline() {
     let [node] = create_deployment().start_nodes().await;
     let mut client = connect_as(&node, Port::Proxy, "slow").await;

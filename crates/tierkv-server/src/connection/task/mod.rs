@@ -186,10 +186,11 @@ impl<T: Transport> Connection<T> {
         let input_bytes = self.get_input_size_bytes();
         let is_contended = self.reader.is_contended() && self.session.proxy.is_some();
         self.session.proxy.iter_mut().for_each(|proxy| proxy.is_contended = is_contended);
+        let is_held = is_contended && self.reader.is_backlog_held();
         let get_budget = |session: &Session| {
             let limits = get_limits(session, &self.reservation, input_bytes);
             Budget {
-                limits: if is_contended {
+                limits: if is_held {
                     limits
                         .widen_for_holds(&session.worker.server, self.reservation.get_byte_count())
                 } else {
@@ -210,12 +211,8 @@ impl<T: Transport> Connection<T> {
     /// Unsent replies delay no command below their limit. On a busy machine, they also wait for a fast reader.
     #[inline]
     fn record_output_state(&mut self) {
-        if self.session.rate_credit.is_limited() {
-            let limits = get_limits(&self.session, &self.reservation, self.get_input_size_bytes());
-            self.session.rate_credit.allows_debt = self.output.get_unpaid_bytes()
-                < limits.reply_bytes
-                && self.reader.get_arrivals().get_peer_state() == PeerState::Open;
-        }
+        self.session.rate_credit.allows_debt =
+            self.reader.get_arrivals().get_peer_state() == PeerState::Open;
         let unsent_bytes = self.output.get_unsent_bytes();
         let is_output_full = unsent_bytes > 0
             && unsent_bytes
@@ -339,25 +336,12 @@ impl<T: Transport> Connection<T> {
 
     #[inline]
     fn release_replies(&mut self) -> bool {
-        let Session { replies, router, worker, peer_address, user, proxy, rate_credit, .. } =
-            &mut self.session;
-        let (old_sequence, old_bytes) =
-            (replies.get_first_sequence(), self.output.get_queue().get_length());
+        let Session { replies, router, worker, peer_address, user, proxy, .. } = &mut self.session;
+        let old_bytes = self.output.get_queue().get_length();
         let client = ClientLabel { peer_address, user: user.as_ref() };
         let record_redirect = |slot, redirect: &_| router.record_redirect(slot, redirect);
         let mut has_progress =
             replies.release_replies(self.output.get_queue(), worker, client, record_redirect);
-        if rate_credit.get_debt_count() > 0 || self.output.get_unpaid_bytes() > 0 {
-            // A slowed pipeline could outlast the drain, and its client would resend it.
-            let debt_count =
-                if worker.server.is_draining() { 0 } else { rate_credit.get_debt_count() };
-            let added_bytes = self.output.get_queue().get_length() - old_bytes;
-            self.output.retain_unpaid_replies(
-                debt_count.saturating_sub(replies.get_entry_count() as u64),
-                replies.get_first_sequence() - old_sequence,
-                added_bytes,
-            );
-        }
         if let Some(proxy) = proxy {
             has_progress |= proxy.forwarder.record_release(replies, worker);
             self.runner.whole_step_token.take_if(|_| has_progress || replies.is_empty());
@@ -368,7 +352,22 @@ impl<T: Transport> Connection<T> {
             // A command that waited for its guard to be released can now be routed.
             has_progress |= router.release_guards() && router.is_blocked();
         }
+        let paid_count = self.session.rate_credit.take_paid_count();
+        if self.session.rate_credit.get_debt_count() > 0 || self.output.get_unpaid_bytes() > 0 {
+            self.pace_replies(old_bytes, paid_count);
+        }
         has_progress
+    }
+
+    /// Releases one reply for each token that has paid a debt. The output had `old_bytes` before the latest replies.
+    fn pace_replies(&mut self, old_bytes: usize, paid_count: u64) {
+        let limits = get_limits(&self.session, &self.reservation, 0);
+        let Session { replies, rate_credit, worker, .. } = &self.session;
+        // A slowed pipeline could outlast the drain, and its client would resend it.
+        let debt_count = if worker.server.is_draining() { 0 } else { rate_credit.get_debt_count() };
+        let max_count = debt_count.saturating_sub(replies.get_entry_count() as u64);
+        self.output.retain_unpaid_replies(old_bytes);
+        self.output.unpaid_replies.release_replies(paid_count, max_count, limits.reply_bytes / 2);
     }
 
     fn is_forwarding(&self) -> bool {
@@ -438,6 +437,7 @@ impl<T: Transport> Connection<T> {
     fn update_reservation(&mut self) -> usize {
         let byte_count = self.reader.get_size_bytes()
             + self.output.get_queue().buffer.capacity()
+            + self.output.unpaid_replies.get_size_bytes()
             + self.session.get_size_bytes();
         resize_reservation(&mut self.reservation, byte_count);
         byte_count
