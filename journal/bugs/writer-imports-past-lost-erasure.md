@@ -3,7 +3,7 @@
 - ID: 0.3/restore-check-6
 - State: fixed
 - Found by: an independent model tester
-- Test: `imported_row_passes_a_dropped_erase_only_if_it_restores_erased_keys` in `crates/tierkv-admin/tests/admin/erase_blocks.rs`; `test_writer_cannot_import_a_key_whose_erase_a_repair_has_dropped` in `tests/known_bugs/test_users.py`
+- Test: `imported_row_passes_a_dropped_erase_only_for_an_admin` in `crates/tierkv-admin/tests/admin/erase_blocks.rs`; `test_writer_cannot_import_a_key_whose_erase_a_repair_has_dropped` in `tests/known_bugs/test_users.py`
 
 ## Symptom
 
@@ -15,8 +15,10 @@ The filter read only the key's ledger entry, which was lost, and an imported row
 
 ## Fix
 
-An imported row that creates such a key gets `CORRUPT`, as any write does (B7). Only `RESTOREERASED` passes, which needs the role `admin` and has an audit line.
+An imported row that creates such a key gets `CORRUPT`, as any write does (B7), unless its user has the role `admin`. The entry node passes that to the owner.
+
+The first version required `RESTOREERASED` instead, and so also stopped an admin's `import --accept-lost-deletes` after a repair.
 
 ## Cost
 
-`--accept-lost-deletes` alone no longer imports these keys. It needs `--bulk`, and so the bucket, or `repair --end-erase-blocks` first.
+One flag of a forwarded command. An entry node of 0.3.0 omits it, so its writers still pass. An admin's import of such a key has no audit line.

@@ -46,14 +46,16 @@ def test_writer_cannot_import_a_key_whose_erase_a_repair_has_dropped(
     for key in lost_keys if has_trigger else []:
         deployment.send_object_request("DELETE", key)
     deployment.run_store_tool("repair", "--drop-damaged", "--namespace", 0, "--apply")
-    deployment.start_nodes()
-    writer = deployment.connect(user="job")
+    deployment.configure_nodes([1], entry_only="true")
+    deployment.start_nodes([0, 1])
+    writer, forwarded_writer = (deployment.connect(index, "job") for index in (0, 1))
     assert writer.run_command("SET", "card", "erased") != "OK"
 
     def import_key() -> bool:
-        writer.run_command(
-            "IMPORT", "card", time.time_ns() // 10**6, "ACCEPTLOST", "STRING", "erased"
-        )
+        for connection in (writer, forwarded_writer):
+            connection.run_command(
+                "IMPORT", "card", time.time_ns() // 10**6, "ACCEPTLOST", "STRING", "erased"
+            )
         return deployment.try_commands([("GET", "card")]) == ["erased"]
 
     check_promise(not holds_within(import_key, 10), "the role write restored the erased key")

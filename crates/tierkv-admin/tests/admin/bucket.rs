@@ -292,9 +292,15 @@ impl NamedProcess {
     }
 
     /// Stores a row as `IMPORT` does.
-    pub async fn import_row(&self, key: &str, source: Source) -> Result<(), WriteError> {
+    pub async fn import_row(
+        &self,
+        key: &str,
+        source: Source,
+        is_admin: bool,
+    ) -> Result<(), WriteError> {
         let mut request = self.create_request(key, move |transaction, key| {
             transaction.set_block_policy(tierkv_engine::BlockPolicy::Admit);
+            transaction.set_admits_lost_erasures(is_admin);
             if let RowFilter::Keep { .. } = transaction.filter_row(key, source, std::iter::empty())
             {
                 transaction.put(key, RecordKind::String, Expiry::NEVER, b"value");

@@ -160,7 +160,7 @@ async fn drop_of_a_log_refuses_only_the_keys_that_it_erased() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn imported_row_passes_a_dropped_erase_only_if_it_restores_erased_keys() {
+async fn imported_row_passes_a_dropped_erase_only_for_an_admin() {
     let bucket = create_small_bucket(false).await;
     damage_object(&bucket, &list_logs(&bucket)[0], true);
     bucket.repair(true).await;
@@ -169,14 +169,16 @@ async fn imported_row_passes_a_dropped_erase_only_if_it_restores_erased_keys() {
     let time_ms = owner.namespace.get_time_ms();
     let source =
         tierkv_engine::Source { time_ms, accepts_lost_deletes: true, ..Default::default() };
-    assert!(matches!(owner.import_row("erased:0", source).await, Err(WriteError::PossiblyErased)));
-    owner.import_row("other", source).await.unwrap();
-    let restoring = tierkv_engine::Source { restore_before_ms: Some(time_ms), ..source };
-    owner.import_row("erased:0", restoring).await.unwrap();
+    assert!(matches!(
+        owner.import_row("erased:0", source, false).await,
+        Err(WriteError::PossiblyErased)
+    ));
+    owner.import_row("other", source, false).await.unwrap();
+    owner.import_row("erased:0", source, true).await.unwrap();
     // The key now has a row, so it is not blocked.
-    owner.import_row("erased:0", source).await.unwrap();
+    owner.import_row("erased:0", source, false).await.unwrap();
     tierkv_runtime::instrument::plant_bug(Some("import_passes_lost_erasure"));
-    owner.import_row("erased:1", source).await.unwrap();
+    owner.import_row("erased:1", source, false).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

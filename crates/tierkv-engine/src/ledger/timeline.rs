@@ -107,7 +107,7 @@ pub enum SourceError {
     UnknownWrites,
     #[error(
         "the source may hold erased keys, because a repair has dropped records of ERASE; repeat those \
-         erasures and run `tierkv repair --end-erase-blocks`, or pass --bulk --accept-lost-deletes"
+         erasures and run `tierkv repair --end-erase-blocks`, or pass --accept-lost-deletes as an admin"
     )]
     LostErasures,
 }

@@ -31,8 +31,8 @@ pub(super) struct Blocks<'a> {
     ledger: &'a Ledger,
     pub inputs: &'a InputReader,
     policy: BlockPolicy,
-    /// The source of the last filtered row restores erased keys, which needs the role `admin`.
-    pub admits_lost_erasures: bool,
+    /// [`BlockPolicy::Admit`] also covers the keys whose ERASE may be lost.
+    admits_lost_erasures: bool,
     dropped_count: u32,
     has_refused_write: bool,
     /// The transaction must run again with the records of these keys.
@@ -114,6 +114,12 @@ impl Transaction<'_> {
     #[inline]
     pub fn set_block_policy(&mut self, policy: BlockPolicy) -> BlockPolicy {
         std::mem::replace(&mut self.blocks.policy, policy)
+    }
+
+    /// Call it for a user with the role `admin`, who could also unblock those keys.
+    #[inline]
+    pub fn set_admits_lost_erasures(&mut self, is_admitted: bool) {
+        self.blocks.admits_lost_erasures = is_admitted;
     }
 
     /// Returns whether a row may be stored under `key`.

@@ -399,7 +399,6 @@ impl Transaction<'_> {
         fields: impl Iterator<Item = &'a [u8]>,
     ) -> RowFilter {
         let ledger = self.deletions.ledger;
-        self.blocks.admits_lost_erasures = source.restore_before_ms.is_some();
         let cutoff_ms = match ledger.get_cutoff_ms(source, self.time.get_bounds().latest_ms) {
             Ok(cutoff_ms) => cutoff_ms,
             Err(error) => {

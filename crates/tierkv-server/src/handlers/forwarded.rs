@@ -66,6 +66,7 @@ impl Session {
             self.write_gate.forwarded_result = write.inherited;
             user.drop_erased_writes = command.drop_erased_writes;
             user.denies_erase = command.denies_erase;
+            user.lacks_admin_role = command.lacks_admin_role;
         }
     }
 

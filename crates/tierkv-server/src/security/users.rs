@@ -47,6 +47,8 @@ pub struct User {
     pub require_watch: bool,
     /// It lacks `allow_erase`. The owner of a forwarded write knows only this part of `rights`.
     pub(crate) denies_erase: bool,
+    /// The owner of a forwarded write knows only this part of `role`.
+    pub(crate) lacks_admin_role: bool,
     /// `None` if the role alone decides.
     pub(crate) rights: Option<Arc<KeyRights>>,
     pub(crate) rate_limiter: Option<Arc<RateLimiter>>,
@@ -69,6 +71,7 @@ impl User {
             read_timeout: None,
             require_watch: false,
             denies_erase: false,
+            lacks_admin_role: role != UserRole::Admin,
             rights: None,
             rate_limiter: None,
             is_revoked: Arc::default(),

@@ -202,6 +202,7 @@ fn describe_command(
         is_resp3: part.is_resp3,
         drop_erased_writes: part.drop_erased_writes,
         denies_erase: part.denies_erase,
+        lacks_admin_role: part.lacks_admin_role,
         predecessor: command.predecessor,
         read_timeout_us: client_timeout.map(|timeout| timeout.as_micros() as u64),
         load_timeout_us: load_timeout.map(|timeout| timeout.as_micros() as u64),

@@ -52,6 +52,7 @@ pub(crate) struct Part {
     pub is_resp3: bool,
     pub drop_erased_writes: bool,
     pub denies_erase: bool,
+    pub lacks_admin_role: bool,
     /// It does not count against [`Limits::unaccepted_bytes`].
     pub is_accepted: bool,
     pub write: Option<Box<WriteState>>,

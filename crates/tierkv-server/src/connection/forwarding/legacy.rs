@@ -138,6 +138,7 @@ impl Command {
             is_resp3: self.is_resp3,
             drop_erased_writes: self.drop_erased_writes,
             denies_erase: false,
+            lacks_admin_role: false,
             // The entry node relies on the refusal of all later commands of a slot.
             predecessor: Some(0),
             read_timeout_us: self.read_timeout_us,

@@ -160,6 +160,7 @@ impl Session {
             is_resp3: self.protocol == tierkv_commands::Protocol::Resp3,
             drop_erased_writes: self.user.as_ref().is_some_and(|user| user.drop_erased_writes),
             denies_erase: self.is_erase_denied(),
+            lacks_admin_role: self.lacks_admin_role(),
             is_accepted: false,
             write: (access.is_write()).then(|| {
                 Box::new(WriteState {
