@@ -1,7 +1,7 @@
 # A user with the role `read` blocked an event loop for up to 0.5 s with each script
 
 - ID: N17
-- State: fixed, except in a watched transaction
+- State: partly fixed
 - Found by: a review of the manual
 - Test: `test_long_read_only_script_does_not_block_its_event_loop` in `tests/known_bugs/test_work_limits.py`, and `only_long_scripts_leave_the_event_loop` in `crates/tierkv-server/tests/server/read_only_scripts.rs`
 
@@ -16,6 +16,8 @@ It ran on the event loop, under the namespace's write lock.
 ## Fix
 
 It [needs no lock](scripts-delay-reads-in-outage.md) now. After 200,000 steps it starts again on another thread. A connection has one such script at a time, and a node one for each core.
+
+A long script whose undeclared keys changed with each commit then never finished (0.3/cache-check-3). After two discarded long runs it now returns to the write queue, and so to the event loop.
 
 A script in a watched transaction must see the write queue, so it stays on the event loop, like a writing script. The manual lists those limits, and promises no isolation of CPU time between users.
 

@@ -123,6 +123,28 @@ async fn known_bug_writing_script_follows_a_chain_of_cold_keys() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn long_script_ends_although_writes_keep_changing_its_keys() {
+    let node = start_cold_node(Fault::Latency(Duration::from_millis(200))).await;
+    let (mut client, mut writer) = (node.connect(), node.connect());
+    let script =
+        "for\ti=1,1e6\tdo\tend\treturn(redis.call('GET','{t}'..redis.call('GET',KEYS[1])))";
+    let call = format!("EVAL_RO {script} 1 {{t}}hot");
+    writer.call("SET {t}hot 0").await;
+    let change_pointer = async {
+        for index in 1..100 {
+            writer.call(&format!("SET {{t}}hot {index}")).await;
+        }
+    };
+    let reply = tokio::select! {
+        biased;
+        reply = client.call(&call) => reply,
+        () = change_pointer => panic!("the script has not ended"),
+    };
+    assert!(reply.strip_prefix('$').is_some_and(|text| text.parse::<u32>().is_ok()), "{reply}");
+    assert!(take_probe_counts().contains_key("server.script_returns_to_write_queue"));
+}
+
+#[tokio::test(start_paused = true)]
 async fn only_long_scripts_leave_the_event_loop() {
     let [node] = Deployment::default().start_nodes().await;
     for keys in ["0", "1 k"] {

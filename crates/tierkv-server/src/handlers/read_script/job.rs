@@ -25,7 +25,7 @@ pub(super) struct Job {
     server: Arc<Server>,
     /// Absent if the request has no key.
     namespace: Option<Arc<Namespace>>,
-    protocol: Protocol,
+    pub protocol: Protocol,
     /// Its `read_keys` grow by the undeclared keys that the runs find.
     pub script: Script,
     earlier_runs: EarlierRuns,

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tierkv_cluster::{Confirmation, NamespaceGuard};
-use tierkv_commands::CommandId;
+use tierkv_commands::{CommandId, Protocol};
 use tierkv_engine::{Read, ReadError, ReadSequence, Snapshot};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::sync::{Mutex, watch};
@@ -16,7 +16,7 @@ use tokio::sync::{Mutex, watch};
 use self::job::{Job, create_empty_snapshot};
 pub(crate) use self::rows::PublishedRows;
 use super::read::{ReadDeadlines, check_reply_size, finish_confirmation, wait_for_rows};
-use super::write::{Script, check_key_count};
+use super::write::{Script, check_key_count, run_queued_read};
 use super::{Flow, HandlerResult, Session, Wait, get_common_slot, route_request};
 use crate::connection::{Cost, OperationResult, Request};
 use crate::failure::Failure;
@@ -25,6 +25,8 @@ use crate::worker::Worker;
 
 /// A request that needs more runs continues as an operation, which yields between them.
 const MAX_IMMEDIATE_RUN_COUNT: usize = 2;
+/// If this many long runs find further keys, writes may keep changing which keys the script needs.
+const MAX_DISCARDED_LONG_RUN_COUNT: usize = 2;
 
 /// A connection's read-only scripts that may still read further keys of their slots.
 #[derive(Default)]
@@ -201,6 +203,7 @@ impl ScriptOperation {
         mut job: Box<Job>,
         mut read: Read,
     ) -> Result<(Vec<u8>, u64), Failure> {
+        let mut long_run_count = 0;
         loop {
             let Self { worker, guard, cost, deadlines, .. } = &*self;
             let has_same_rows = |left: &Snapshot, right: &Snapshot| left.records == right.records;
@@ -209,6 +212,7 @@ impl ScriptOperation {
             let result = if guard.get_namespace().get_time().is_disputed() {
                 Err(tierkv_engine::WriteError::Read(ReadError::for_disputed_time()))
             } else if job.is_long {
+                long_run_count += 1;
                 let result;
                 (job, snapshot, result) = job.run_on_thread(snapshot, &self.thread_turn).await?;
                 result
@@ -228,11 +232,27 @@ impl ScriptOperation {
                     }
                     record_probe("server.script_follows_repeated_read");
                 }
+                Ok(None) if long_run_count >= MAX_DISCARDED_LONG_RUN_COUNT => {
+                    return Ok((
+                        Box::pin(self.run_in_write_queue(job.script, job.protocol)).await?,
+                        0,
+                    ));
+                }
                 Ok(None) => tokio::task::yield_now().await,
             }
             self.has_read_again.send_replace(true);
             read = job.start_read(&mut ReadSequence::default());
         }
+    }
+
+    /// The write queue holds the later writes of the slot between two runs. The reply waits until the
+    /// state that it used is published.
+    async fn run_in_write_queue(&mut self, script: Script, protocol: Protocol) -> OperationResult {
+        record_probe("server.script_returns_to_write_queue");
+        self.wait_for_predecessor().await;
+        self.has_read_again.send_replace(true);
+        let slot = script.read_keys[0].view().get_slot();
+        run_queued_read(&self.worker, &self.guard, slot, script, protocol).await
     }
 
     /// Returns whether an earlier script of the slot may have seen a newer state than this one has.

@@ -176,6 +176,23 @@ impl Submitter<'_> {
     }
 }
 
+/// Runs `script`, which only reads, in the write queue. No earlier request of its connection may be there.
+pub(crate) async fn run_queued_read(
+    worker: &Worker,
+    guard: &NamespaceGuard,
+    slot: u16,
+    script: Script,
+    protocol: Protocol,
+) -> OperationResult {
+    let (server, namespace) = (&worker.server, guard.get_namespace());
+    let Submission { request, reply, .. } =
+        script.into_submission(server, namespace, slot, protocol);
+    let deadline = Instant::now() + server.config.write_timeout.get();
+    let ticket = namespace.submit_with_admission(request, Admission::Continued);
+    let result = wait_for_ticket(ticket, deadline, false).await?;
+    Ok(reply.finish_reply(finish_write(worker, guard, result, deadline).await?))
+}
+
 async fn wait_for_ticket(
     mut ticket: Ticket,
     deadline: Instant,
