@@ -15,7 +15,9 @@ Only a second attempt [within one call](noscript-on-repeat-is-final.md) counted 
 
 ## Fix
 
-Every call with the caller's own request ID counts as one.
+Every call with the caller's own request ID counts as one, if a node refuses it.
+
+The first version also made a script's own error code an unknown outcome, and treated a `submit` without an ID as a repeat (0.3/cache-check-1, 0.3/cache-check-2).
 
 ## Cost
 

@@ -107,6 +107,25 @@ async def test_noscript_is_not_final_with_the_request_id_of_the_caller(url: str)
         with pytest.raises(tierkv.IndeterminateError) as failure:
             await async_client.write(command, request_id=request_id)
     assert isinstance(failure.value.__cause__, redis.exceptions.NoScriptError)
+    with pytest.raises(tierkv.WriterFailedError) as writer_failure:
+        async with tierkv.AsyncClient(url) as async_client:
+            await async_client.submit(command)
+    assert type(writer_failure.value.__cause__) is redis.exceptions.NoScriptError
+
+
+@pytest.mark.anyio
+async def test_the_error_code_of_a_script_is_final_with_the_request_id_of_the_caller(
+    url: str,
+) -> None:
+    command = ("EVAL", "return redis.error_reply('DECLINED no funds')", 1, "declined")
+    with tierkv.Client.from_url(url) as client:
+        with pytest.raises(redis.ResponseError, match="DECLINED"):
+            client.execute_once(*command, request_id=tierkv.create_request_id())
+        [error] = client.execute_batch([command], request_id=tierkv.create_request_id())
+        assert "DECLINED" in str(error)
+    async with tierkv.AsyncClient(url) as async_client:
+        with pytest.raises(redis.ResponseError, match="DECLINED"):
+            await async_client.write(command, request_id=tierkv.create_request_id())
 
 
 @pytest.mark.parametrize(

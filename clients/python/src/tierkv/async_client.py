@@ -9,7 +9,7 @@ from typing import Any
 from tierkv.command_table import READ_COMMANDS
 from tierkv.fetcher import Fetcher
 from tierkv.pipeline_pool import PipelinePool
-from tierkv.requests import Command, check_retry_timeout, get_name, resolve_request_id
+from tierkv.requests import Command, check_retry_timeout, get_name
 from tierkv.write_queue import WriteQueue
 from tierkv.writer import Writer
 
@@ -98,8 +98,7 @@ class AsyncClient:
         self, *commands: Command, request_id: str | None = None
     ) -> "asyncio.Future[Any]":
         """`Writer.submit` on the queue of `write`, so a failure ends that method too."""
-        once_id = resolve_request_id(request_id)
-        return await self._own_queue.add_write(commands, once_id, is_submitted=True)
+        return await self._own_queue.add_write(commands, request_id, is_submitted=True)
 
     async def flush(self) -> None:
         """`Writer.flush` for the writes of this client's own `submit`."""

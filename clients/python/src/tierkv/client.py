@@ -144,7 +144,9 @@ class Client:
             for index, result in zip(indexes, results, strict=True):
                 outcome = None
                 if isinstance(result, Exception):
-                    outcome = get_outcome_error(result, batch_id, is_repeat=is_repeat)
+                    outcome = get_outcome_error(
+                        result, batch_id, is_repeat=is_repeat, is_own_id=request_id is not None
+                    )
                 if isinstance(outcome, IndeterminateError) or isinstance(
                     result, AuthenticationError
                 ):
@@ -249,14 +251,14 @@ class Client:
             failure_count = min(failure_count + 1, 16)
 
     def _run_once(self, request_id: str | None, send: Callable[[str, bool], _Reply]) -> _Reply:
-        """Call `send` with the request ID, and with whether an earlier attempt may have run."""
+        """Call `send` with the request ID, and with whether the call is a repeat."""
         return self._run_with_id(resolve_request_id(request_id), request_id is not None, send)
 
     def _run_with_id(
         self, once_id: str, may_have_run: bool, send: Callable[[str, bool], _Reply]
     ) -> _Reply:
         self._encode_command(("ONCE", once_id))
-        attempt_count = int(may_have_run)
+        attempt_count = 0
 
         def send_attempt() -> _Reply:
             nonlocal attempt_count
@@ -266,7 +268,9 @@ class Client:
         try:
             return self._retry(send_attempt)
         except Exception as error:
-            if outcome := get_outcome_error(error, once_id, is_repeat=attempt_count > 1):
+            if outcome := get_outcome_error(
+                error, once_id, is_repeat=attempt_count > 1, is_own_id=may_have_run
+            ):
                 raise outcome from error
             raise
 

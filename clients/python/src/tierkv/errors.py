@@ -164,11 +164,19 @@ def convert_applied_elements(replies: Sequence[Any]) -> list[Any]:
     ]
 
 
-def get_outcome_error(error: Exception, request_id: str, *, is_repeat: bool) -> Exception | None:
+def get_outcome_error(
+    error: Exception, request_id: str, *, is_repeat: bool, is_own_id: bool = False
+) -> Exception | None:
     """Return the package's exception for a write whose last attempt got `error`, if it has one.
 
-    `is_repeat` says that an earlier attempt may have reached a node.
+    `is_repeat` says that an earlier attempt may have reached a node. With `is_own_id` an earlier
+    call may have, which matters only for the refusals of a node: any other code is a script's own.
     """
+    is_repeat |= is_own_id and (
+        _is_access_error(error)
+        or isinstance(error, exceptions.NoScriptError)
+        or str(error).startswith(_NODE_LIMITS)
+    )
     outcome: Exception
     is_denied = _is_access_error(error) and not is_transient(error)
     # An error such as NOSCRIPT is that of this attempt only.

@@ -277,8 +277,13 @@ class WriteQueue:
                 unserved_count += has_error_code(result, ["UNAVAILABLE", "INDETERMINATE"])
                 if is_transient(result) and self._record_failure(write) < self._retry_timeout:
                     continue
-                is_repeat = write.may_have_run or write.attempt_count > 1
-                result = get_outcome_error(result, write.request_id, is_repeat=is_repeat) or result
+                outcome = get_outcome_error(
+                    result,
+                    write.request_id,
+                    is_repeat=write.attempt_count > 1,
+                    is_own_id=write.may_have_run,
+                )
+                result = outcome or result
                 # No repeat can apply a write whose ID has expired.
                 if not is_write_result(result) and not isinstance(result, ExpiredRequestIdError):
                     failures[write] = result
