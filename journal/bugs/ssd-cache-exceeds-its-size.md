@@ -15,7 +15,7 @@ The space for a rewrite's copy is capped at a sixth of the cache, but a larger c
 
 ## Fix
 
-A write now waits until the blocks of deleted files are free, if it needs them. A file of over half the cache is never copied; eviction deletes it.
+A write now waits until the blocks of deleted files are free, if it needs them, and reserves space for the rows that it keeps because they are hot in RAM. A file of over half the cache is never copied; eviction deletes it.
 
 **Still open.** The copy of a file of a sixth to a half of the cache can exceed `disk_cache`, by up to a third. Three attempts failed:
 

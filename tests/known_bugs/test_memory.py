@@ -77,10 +77,7 @@ def test_replicas_do_not_grow_beyond_their_share_of_the_memory(
         check_promise(growth_mib < 0.14 * 1024, f"a node without rows grew by {growth_mib} MiB")
 
 
-@pytest.mark.known_bug("0.3/storage-1")
-def test_known_bug_small_ssd_cache_stays_within_disk_cache(
-    deployment: Deployment, has_trigger: bool
-) -> None:
+def test_small_ssd_cache_stays_within_disk_cache(deployment: Deployment, has_trigger: bool) -> None:
     """The deployment guide leaves a tenth of the disk free. A tmpfs gives atomic samples."""
     limit_mib = 20 if has_trigger else 1024
     cache_directory = deployment.directory / "node-0"

@@ -201,8 +201,8 @@ impl DiskCache {
             let Some(segment) = segment else { return Ok(()) };
             let mut selection = Selection::new(rows.into_iter()).await;
             selection.limit_to_space(storage, key.namespace, write_buffer.get_buffered_bytes());
-            let _space = evictor.reserve_space(selection.estimate_file_bytes()).await?;
             let mut changes = selection.into_changes(storage.row_cache.as_deref(), is_whole).await;
+            let _space = evictor.reserve_space(changes.estimate_added_bytes()).await?;
             let guard = segment.lock_for_write().await.filter(|_| !changes.new_items.is_empty());
             let Some(guard) = guard else { return Ok(()) };
             let metadata_keys;

@@ -30,6 +30,14 @@ fn estimate_stored_bytes(item: Item<'_>) -> usize {
     length + length / 128 + ITEM_OVERHEAD_BYTES
 }
 
+impl Changes<'_> {
+    /// It exceeds [`Selection::estimate_file_bytes`] by the rows that were kept as hot.
+    pub fn estimate_added_bytes(&self) -> usize {
+        let item_bytes = self.new_items.iter().map(|(item, _)| estimate_stored_bytes(*item));
+        item_bytes.sum::<usize>() + FILE_OVERHEAD_BYTES
+    }
+}
+
 impl<'a> Selection<'a> {
     pub async fn new(rows: impl Iterator<Item = (RecordRef<'a>, u8)>) -> Self {
         let mut items: Vec<(Item<'_>, u8)> = Vec::with_capacity(rows.size_hint().1.unwrap_or(0));
