@@ -17,6 +17,7 @@ It ran on the event loop, under the namespace's write lock.
 
 It [needs no lock](scripts-delay-reads-in-outage.md) now. After 200,000 steps it starts again on another thread. A connection has one such script at a time, and a node one for each core.
 
+At first, waiting scripts kept the rows that they had read, and took a node of 256 MiB to 534 MiB (0.3/cache-check-4). They now read at their turn.
 A long script whose undeclared keys changed with each commit then never finished (0.3/cache-check-3). After two discarded long runs it now returns to the write queue, and so to the event loop.
 
 A script in a watched transaction must see the write queue, so it stays on the event loop, like a writing script. The manual lists those limits, and promises no isolation of CPU time between users.

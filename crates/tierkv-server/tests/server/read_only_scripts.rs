@@ -126,12 +126,11 @@ async fn known_bug_writing_script_follows_a_chain_of_cold_keys() {
 async fn long_script_ends_although_writes_keep_changing_its_keys() {
     let node = start_cold_node(Fault::Latency(Duration::from_millis(200))).await;
     let (mut client, mut writer) = (node.connect(), node.connect());
-    let script =
-        "for\ti=1,1e6\tdo\tend\treturn(redis.call('GET','{t}'..redis.call('GET',KEYS[1])))";
+    let script = "for\ti=1,1e6\tdo\tend\tlocal\tk='hot'for\ti=1,3\tdo\tk=redis.call('GET','{t}'..k)end\treturn\tk";
     let call = format!("EVAL_RO {script} 1 {{t}}hot");
     writer.call("SET {t}hot 0").await;
     let change_pointer = async {
-        for index in 1..100 {
+        for index in (2..98).step_by(2) {
             writer.call(&format!("SET {{t}}hot {index}")).await;
         }
     };
@@ -142,6 +141,15 @@ async fn long_script_ends_although_writes_keep_changing_its_keys() {
     };
     assert!(reply.strip_prefix('$').is_some_and(|text| text.parse::<u32>().is_ok()), "{reply}");
     assert!(take_probe_counts().contains_key("server.script_returns_to_write_queue"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_scripts_of_one_slot_read_their_rows_only_when_it_is_their_turn() {
+    let [node] = Deployment::default().start_nodes().await;
+    take_probe_counts();
+    let script = "EVAL_RO for\ti=1,1e6\tdo\tend\treturn(1) 1 k";
+    node.connect().check_pipeline(&[(script, ":1"); 5]).await;
+    assert_eq!(take_probe_counts()["server.script_leaves_event_loop"], 5);
 }
 
 #[tokio::test(start_paused = true)]

@@ -8,7 +8,6 @@ use tierkv_engine::{Namespace, Read, ReadSequence, Snapshot, WriteError};
 use tierkv_format::OwnedKey;
 use tierkv_lua::Budget;
 use tierkv_runtime::instrument::record_probe;
-use tokio::sync::Mutex;
 use tokio::time::timeout;
 
 use super::rows::PublishedRows;
@@ -77,14 +76,13 @@ impl Job {
         Ok(is_complete.then_some(reply))
     }
 
-    /// Like [`Self::run_once`], on another thread. The holder of `turn` is the connection's only such job.
+    /// Like [`Self::run_once`], on another thread.
     pub async fn run_on_thread(
         mut self: Box<Self>,
         snapshot: Snapshot,
-        turn: &Mutex<()>,
     ) -> Result<(Box<Self>, Snapshot, Result<Option<Vec<u8>>, WriteError>), Failure> {
         record_probe("server.script_leaves_event_loop");
-        let (server, _turn) = (self.server.clone(), turn.lock().await);
+        let server = self.server.clone();
         let acquire = server.scripts.thread_permits.clone().acquire_owned();
         let permit = timeout(server.config.write_timeout.get(), acquire).await;
         let permit =

@@ -36,6 +36,7 @@ pub(super) struct ReadScripts {
     last_scripts: BTreeMap<u16, watch::Receiver<bool>>,
     /// The size of `last_scripts` at which the ended scripts are removed.
     sweep_threshold: usize,
+    /// Its holder is the connection's only script on another thread.
     thread_turn: Option<Arc<Mutex<()>>>,
 }
 
@@ -90,7 +91,8 @@ impl Session {
         }
         let (worker, turn) = (self.worker.clone(), self.read_scripts.get_thread_turn());
         self.replies.push_operation(CommandLabel::new(request, None), cost, async move {
-            let (.., result) = Box::new(job).run_on_thread(create_empty_snapshot(), &turn).await?;
+            let _turn = turn.lock().await;
+            let (.., result) = Box::new(job).run_on_thread(create_empty_snapshot()).await?;
             let reply =
                 result.ok().flatten().expect("the second run has all steps, and needs no key");
             check_reply_size(&worker, reply.len()).map(|()| reply)
@@ -205,20 +207,25 @@ impl ScriptOperation {
     ) -> Result<(Vec<u8>, u64), Failure> {
         let mut long_run_count = 0;
         loop {
-            let Self { worker, guard, cost, deadlines, .. } = &*self;
-            let has_same_rows = |left: &Snapshot, right: &Snapshot| left.records == right.records;
-            let mut snapshot =
-                wait_for_rows(worker, guard, read, *cost, *deadlines, has_same_rows).await?;
-            let result = if guard.get_namespace().get_time().is_disputed() {
-                Err(tierkv_engine::WriteError::Read(ReadError::for_disputed_time()))
-            } else if job.is_long {
+            let mut snapshot = self.wait_for_snapshot(read).await?;
+            let result = if job.is_long {
+                // That read has loaded the rows. Keeping them during the wait would retain replaced versions.
+                drop(snapshot);
+                self.wait_for_predecessor().await;
+                let _turn = self.thread_turn.lock().await;
+                self.has_read_again.send_replace(true);
+                snapshot =
+                    self.wait_for_snapshot(job.start_read(&mut ReadSequence::default())).await?;
                 long_run_count += 1;
                 let result;
-                (job, snapshot, result) = job.run_on_thread(snapshot, &self.thread_turn).await?;
+                (job, snapshot, result) = job.run_on_thread(snapshot).await?;
                 result
             } else {
                 job.run_once(&snapshot)
             };
+            let required_clock_ms = snapshot.required_clock_ms;
+            drop(snapshot);
+            let Self { worker, guard, deadlines, .. } = &*self;
             match result {
                 Err(error) => {
                     let deadline = deadlines.start_time + worker.server.config.write_timeout.get();
@@ -228,7 +235,7 @@ impl ScriptOperation {
                     check_reply_size(worker, reply.len())?;
                     let _reservation = worker.server.client_memory.force_reserve(reply.len());
                     if !self.wait_for_predecessor().await {
-                        return Ok((reply, snapshot.required_clock_ms));
+                        return Ok((reply, required_clock_ms));
                     }
                     record_probe("server.script_follows_repeated_read");
                 }
@@ -242,6 +249,16 @@ impl ScriptOperation {
             }
             self.has_read_again.send_replace(true);
             read = job.start_read(&mut ReadSequence::default());
+        }
+    }
+
+    async fn wait_for_snapshot(&self, read: Read) -> Result<Snapshot, Failure> {
+        let Self { worker, guard, cost, deadlines, .. } = self;
+        let has_same_rows = |left: &Snapshot, right: &Snapshot| left.records == right.records;
+        let snapshot = wait_for_rows(worker, guard, read, *cost, *deadlines, has_same_rows).await?;
+        match guard.get_namespace().get_time().is_disputed() {
+            true => Err(worker.convert_read_error(guard, ReadError::for_disputed_time()).await),
+            false => Ok(snapshot),
         }
     }
 
