@@ -3,7 +3,7 @@
 - ID: cluster-7, 0.3/N36
 - State: partly fixed
 - Found by: an independent model tester of the cluster layer
-- Test: `minority_takes_no_namespace_from_a_running_node`, `one_of_two_equal_zones_takes_no_namespace_from_a_running_node` in `crates/tierkv-cluster/tests/cluster/recovery.rs`; `two_nodes_that_lose_each_other_keep_their_own_namespaces` in `failover.rs` beside it
+- Test: `minority_takes_no_namespace_from_a_running_node`, `one_of_two_equal_zones_takes_no_namespace_from_a_running_node` in `crates/tierkv-cluster/tests/cluster/recovery.rs`; `two_nodes_that_lose_each_other_keep_their_own_namespaces` and the expected failure `known_bug_owner_that_answers_slowly_counts_as_running_in_an_even_split` in `failover.rs` beside it
 
 ## Symptom
 
@@ -22,7 +22,7 @@ The wait was that long only because a node reads its registration once a second.
 
 A cluster of two is an even split too, so its nodes now challenge each other.
 
-Still open: in an even split, an owner whose answer takes over 450 ms loses its namespaces. A longer wait would miss the 2 s of a zone's failover, because a dead owner looks the same. No answer is wrong.
+Still open: in an even split, an owner whose answer takes over 450 ms loses its namespaces, or is reported as unreachable. A longer wait would miss the 2 s of a zone's failover, because a dead owner looks the same. No answer is wrong.
 
 ## Cost
 

@@ -350,3 +350,20 @@ async fn two_nodes_that_lose_each_other_keep_their_own_namespaces() {
     }
     assert_eq!(cluster.count_takeovers(), takeover_count);
 }
+
+/// Known issue: journal/bugs/cut-off-nodes-take-namespaces.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a running owner counts as failed")]
+async fn known_bug_owner_that_answers_slowly_counts_as_running_in_an_even_split() {
+    let cluster = TestCluster::start(1, 2).await;
+    sleep(5 * SECOND).await;
+    let count_attempts =
+        || cluster.sum_statistic(|each| each.takeovers_total + each.takeover_errors_total);
+    let attempt_count = count_attempts();
+    cluster.backend.set_latency(tierkv_store::Latency::Fixed(SECOND / 50));
+    let delay = FaultRule::new(Fault::Latency(SECOND * 3 / 4)).with_key("nodes/");
+    cluster.get_node(1).store_client.set_client_faults([delay]);
+    cluster.network.partition(&list_peer_addresses([0]), &list_peer_addresses([1]));
+    sleep(10 * SECOND).await;
+    assert_eq!(count_attempts(), attempt_count, "a running owner counts as failed");
+}

@@ -100,6 +100,21 @@ async fn third_node_relays_the_commands_of_a_broken_path() {
     assert!(nodes.iter().all(|node| !node.cluster.get_statistics().is_slow));
 }
 
+/// Known issue: journal/bugs/broken-peer-path-fails-commands.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the path is not relayed")]
+async fn known_bug_third_node_relays_a_path_that_loses_only_data() {
+    let deployment = Deployment::default();
+    let nodes: [Node; 3] = deployment.start_nodes().await;
+    deployment.network.block_streams(nodes[0].peer_address, nodes[1].peer_address);
+    let mut client = nodes[0].connect_to_port(Port::Proxy);
+    // A replica would answer a read.
+    let write = format!("SET {} 1", nodes[1].find_owned_key());
+    count_failed_fetches(&mut client, Duration::from_secs(10)).await;
+    let reply = nodes[0].connect_to_port(Port::Proxy).call(&write).await;
+    assert_eq!(reply, "+OK", "the path is not relayed");
+}
+
 #[tokio::test(start_paused = true)]
 async fn connections_that_fail_everywhere_eject_no_node() {
     for bug in [None, Some("no_control_connection")] {
