@@ -61,9 +61,7 @@ def test_node_without_peer_tcp_fails_over_promptly(
     check_writes_resume(deployment, tags, 1, 3)
 
 
-def test_second_node_without_peer_tcp_fails_over(
-    deployment: Deployment, has_trigger: bool
-) -> None:
+def test_second_node_without_peer_tcp_fails_over(deployment: Deployment, has_trigger: bool) -> None:
     deployment.enable_firewall()
     deployment.create_cluster(5, 20)
     time.sleep(4)

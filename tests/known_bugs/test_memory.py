@@ -10,8 +10,6 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 
-import pytest
-
 from connection import Command
 from deployment import MIB, Deployment, check_promise
 

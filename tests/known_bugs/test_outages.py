@@ -3,7 +3,9 @@
 import signal
 import time
 
-from connection import Command, ErrorReply
+import pytest
+
+from connection import Command, ErrorReply, list_errors
 from deployment import Deployment, check_promise
 
 SCRIPT = "return redis.call('GET', KEYS[1])"
@@ -63,3 +65,39 @@ def test_fetches_of_one_script_do_not_delay_a_cold_read(
     deployment.set_store_faults({"fault": "timeout"})
     read: Command = ("EVALSHA_RO", digest, 1, counter) if has_trigger else ("GET", counter)
     check_cold_read_ends(deployment, [*[read] * 5, ("GET", cold_key)], 5)
+
+
+def list_read_pairs(keys: list[str], has_script: bool) -> list[Command]:
+    commands: list[Command] = []
+    for key in keys:
+        commands += [("EVAL_RO", SCRIPT, 1, key) if has_script else ("GET", key), ("TTL", key)]
+    return commands
+
+
+@pytest.mark.known_bug("0.3/cache-check-5")
+def test_known_bug_cold_scripts_and_reads_fail_in_time_on_the_endpoint_of_their_owner(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    deployment.create_cluster(1, 1, disk_cache=0)
+    keys = [f"key{index}" for index in range(200)]
+    deployment.retry_commands([("SET", key, "x" * 20_000) for key in keys])
+    deployment.run_store_tool("drop", "--prefix", "unused:", "--apply")
+    deployment.stop_nodes(signal.SIGKILL)
+    deployment.start_nodes()
+    deployment.retry_commands([("SET", "counter", 1)])
+    deployment.set_store_faults({"fault": "timeout"})
+    connection, start_time = deployment.connect(), time.monotonic()
+    assert list_errors(connection.run_pipeline(list_read_pairs(keys[:6], has_trigger)))
+    seconds = time.monotonic() - start_time
+    check_promise(seconds < 2.2, f"the last read failed after {seconds:.1f} s")
+
+
+@pytest.mark.known_bug("0.3/cache-check-6")
+def test_known_bug_forwarded_cold_scripts_and_reads_succeed(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    cold_key, _ = create_cold_row(deployment)
+    deployment.set_store_faults({"fault": "latency", "delay_ms": 100, "methods": ["GET"]})
+    keys = [f"{cold_key.removesuffix('100')}{index}" for index in range(0, 200, 4)]
+    replies = deployment.connect().run_pipeline(list_read_pairs(keys, has_trigger))
+    check_promise(not list_errors(replies), f"{len(list_errors(replies))} reads failed")
