@@ -24,7 +24,8 @@ These failed on real processes:
 - Forwarding only the overtaken writes. Each waited for the reply to an earlier write of its slot, which waited behind another held write, so 31 keys ran at about 300 writes a second.
 - Reading into all free space of a buffer that doubles. It took the client buffers within seconds.
 - Examining all waiting commands at each poll. With 57,000 of them, one check took 6 s.
-- The larger window for every check. A tester's three pipelines of the same keys then waited over 1 s between replies, and expired. Now only holds widen it, and the evidence of a check renews the deadline.
+- The larger window for every check. A tester's three pipelines of the same keys then waited over 1 s between replies, and expired. Now only holds widen it, and acknowledged output renews the deadline during checks.
+- Reading 128 KiB at each poll, and resending the writes to reserved slots every 10 ms. With five such pipelines, the attempts made each poll so slow that a hold took 3 s.
 
 ## Cost
 

@@ -88,7 +88,12 @@ impl BacklogCheck {
     }
 
     pub fn is_reading(&self, read_offset: u64) -> bool {
-        self.read_target.is_some_and(|target| read_offset < target.end_offset)
+        self.get_unread_bytes(read_offset) > 0
+    }
+
+    /// Returns how much the connection reads before the next poll.
+    pub fn get_unread_bytes(&self, read_offset: u64) -> usize {
+        self.read_target.map_or(0, |target| target.end_offset.saturating_sub(read_offset) as usize)
     }
 
     /// Returns `None` until the check has ended. `send_probe` sends a byte, if there is one. A hold has the
@@ -169,7 +174,10 @@ impl BacklogCheck {
         if state.read_offset >= target.end_offset
             && (is_preferred || now >= target.step_time + READ_STEP_INTERVAL)
         {
-            (target.end_offset, target.step_time) = (state.read_offset + READ_STEP_BYTES, now);
+            // A busy thread polls less often, and the socket may hold the whole rest of the pipeline.
+            let step_count = (now - target.step_time).div_duration_f32(READ_STEP_INTERVAL) as u64;
+            let step_bytes = (READ_STEP_BYTES * step_count.max(1)).min(SEND_BUFFER_BYTES);
+            (target.end_offset, target.step_time) = (state.read_offset + step_bytes, now);
         }
         state.received_bytes >= end_bytes
     }

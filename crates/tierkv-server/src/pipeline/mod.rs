@@ -41,6 +41,11 @@ pub(crate) use self::outcome::{Outcome, Refusal};
 pub(crate) use self::storage::SpareStorage;
 use crate::failure::Failure;
 
+/// With more waiting commands, a write to a reserved slot is sent again only after [`RESERVATION_BACKOFF`].
+/// Otherwise the attempts occupy the thread, which delays the hold for which they wait (A9).
+const MAX_RESENT_COUNT: usize = 512;
+const RESERVATION_BACKOFF: Duration = Duration::from_millis(200);
+
 /// The stream index of the commands that the connection runs itself.
 const IN_PLACE: u32 = u32::MAX;
 const SLOT_INVARIANT: &str = "the slot has an unfinished command";
@@ -306,6 +311,8 @@ impl<T> Pipeline<T> {
         (command.state, command.refusal) = (State::Waiting, Some(refusal));
         if let Refusal::NoCredit { reply_bytes } = refusal {
             command.credit_bytes = reply_bytes;
+        } else if refusal == Refusal::SlotReserved && self.waiting.len() > MAX_RESENT_COUNT {
+            slot.retry_time.get_or_insert(now + RESERVATION_BACKOFF);
         } else if refusal.needs_backoff() || is_overtaken_again {
             slot.start_backoff(now);
         }
