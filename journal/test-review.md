@@ -182,3 +182,17 @@ An independent model reviewer listed the fault tests that had been weakened up t
 | | `tierkv check` passed if no namespace ever had a replica | It requires one in its own clusters of three or more nodes |
 | | The scenario `upgrade` did not run in CI | It does, with this release as both binaries |
 | | The checker of collections accepted `APPLIED` beside an error on a first attempt | It accepts that only for a repeat |
+
+## Backlogs and the rate limit
+
+[The second fix of abandoned backlogs](bugs/contended-backlog-is-slow-or-refused.md) changed these tests.
+
+| Test | Result |
+|---|---|
+| Backlogs with client buffers of 4 MiB: a forwarded contended one, and an idle connection's first write | Restored as [expected failures](bugs/slow-contended-backlog-exhausts-buffers.md). They had passed because a write ran without evidence |
+| A backfill beyond the client buffers starts behind an overwrite | Not restored. It demanded that bug itself: the write replaced a recorded later one, although its client could have closed |
+| A proxy with default buffers, and a proxy on the direct port | Restored. The deletes pass, and the overwrites are [expected failures](bugs/backlog-behind-other-proxy.md). The planted bugs of those cases run on the endpoint |
+| A backlog keeps half of its rate beside overwrites | Restored; it passes |
+| With 4 MiB, a backlog loses only its write to a deleted key | Restored with its sizes. The hold now fits, so it expects no error, and a case with 400 KiB expects that one |
+| Eight connections wait for a rate limit | Restored as [an expected failure](bugs/rate-limit-refuses-many-connections.md) |
+| The reply times of expiry commands under a rate limit | Restored with its input. The old times showed when commands started; all now start after 1 s, and their replies are paced |

@@ -34,4 +34,4 @@ These were argued, not built:
 A contended backlog is [several times slower](contended-backlog-is-slow-or-refused.md). The last reply of a commit can be 500 ms late, and later during a check.
 An overtaken write gets `UNAVAILABLE` if [its check has no memory](slow-contended-backlog-exhausts-buffers.md). The first write of a pipeline that is owed no output needs room for 5 MiB.
 
-The shipped balancer limits a connection's input to about 128 KiB for each round trip. Behind a proxy with larger buffers, a backlog is protected only while the node has memory to spare, and on the direct port only if its close arrives within 250 ms of the write.
+The shipped balancer limits a connection's input to about 128 KiB for each round trip. [Behind other proxies](backlog-behind-other-proxy.md), a backlog is protected only while the node has memory to spare.

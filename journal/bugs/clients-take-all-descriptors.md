@@ -15,7 +15,7 @@ Only the disk cache reads the limit. `max_connections` is not lowered to fit it.
 
 ## Fix
 
-Clients may take half of the hard limit, whatever `max_connections` is. `INFO` and the status show the limit that applies.
+Clients may take half of the hard limit, whatever `max_connections` is, and the SSD cache 3/8 instead of half. `INFO` and the status show the limit that applies.
 
 ## Cost
 

@@ -3,7 +3,7 @@
 - ID: 0.3/serving-check-1, 0.3/serving-check-2, 0.3/serving-check-3
 - State: fixed; it was a cost of the first fix of [the abandoned backlog](abandoned-backlog.md)
 - Found by: an independent model tester
-- Test: `one_hold_releases_all_overtaken_writes_of_a_backfill` and `contended_backlog_is_slowed_and_not_failed` in `crates/tierkv-server/tests/server/abandoned_backlogs.rs`
+- Test: `one_hold_releases_all_overtaken_writes_of_a_backfill`, `backlog_beside_overwrites_keeps_half_of_its_rate` (on the direct port) and `contended_backlog_is_slowed_and_not_failed` in `crates/tierkv-server/tests/server/abandoned_backlogs.rs`
 
 ## Symptom
 
@@ -17,7 +17,7 @@ Each conflict costs a hold of 250 ms, which covers only the conflicts before its
 ## Fix
 
 A held write no longer blocks the other slots: a contended connection sends all commands through its forwarding pipeline, with twice the usual window. One hold then releases thousands of writes, and needs only 512 KiB of new input, so the buffer does not grow.
-An evicted write is no conflict if its slot has had no later write, so a reserved slot always passes its next check. The direct port needs no read.
+An evicted write is no conflict if its slot has had no later write, so a reserved slot always passes its next check. On the direct port, a hold reads only with spare memory.
 
 These failed on real processes:
 

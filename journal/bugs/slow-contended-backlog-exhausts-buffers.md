@@ -3,12 +3,13 @@
 - ID: 0.3/slow-backlog
 - State: open; a cost of the fix of [the abandoned backlog](abandoned-backlog.md)
 - Found by: the work on that fix
-- Test: expected to fail: `known_bug_slow_contended_backlog_needs_no_growing_buffer` in `crates/tierkv-server/tests/server/abandoned_backlogs.rs`
+- Test: expected to fail: `known_bug_slow_contended_backlog_needs_no_growing_buffer` and `known_bug_backfill_of_an_idle_connection_starts_with_small_client_buffers` in `crates/tierkv-server/tests/server/abandoned_backlogs.rs`
 
 ## Symptom
 
 An endless stream on the endpoint waits for a commit after every second write, with `WAIT`, while another client keeps writing its keys. Once a quarter of the client buffers holds its input, the overtaken writes get `UNAVAILABLE`. Its other writes continue.
-The same is possible under a low rate limit, or if the client buffers are exhausted.
+The same is possible under a low rate limit, or if the client buffers are exhausted. With a `memory_limit` of 1 GiB, a tester's pipelines of 1 MB values, or with reads, got 8 and 29 errors beside deletes.
+The first write of a pipeline that is owed no output is refused behind any possible conflict, unless 5 MiB of its input fit.
 
 ## Cause
 

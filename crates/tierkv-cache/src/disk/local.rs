@@ -26,14 +26,14 @@ const DIRECTORY_MODE: u32 = 0o700;
 const STICKY_BIT: u32 = 0o1000;
 const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
 
-/// All disks together keep at most half of the process's limit of open files. Its first use raises the
+/// All disks together keep at most 3/8 of the process's limit of open files. Its first use raises the
 /// soft limit to the hard limit.
 static DESCRIPTOR_PERMITS: LazyLock<Arc<Semaphore>> = LazyLock::new(|| {
     let maximum = getrlimit(Resource::Nofile).maximum;
     // A refusal only makes some reads slower.
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
     let limit = getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into());
-    Arc::new(Semaphore::new(limit.min(u32::MAX.into()) as usize / 2))
+    Arc::new(Semaphore::new(limit.min(u32::MAX.into()) as usize / 8 * 3))
 });
 
 /// How a [`LocalDisk`] reads.

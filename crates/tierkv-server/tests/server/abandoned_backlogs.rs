@@ -101,9 +101,19 @@ async fn abandon_stream(
     duration: Duration,
     later_write: &str,
 ) -> String {
+    let port = if is_forwarded || path != Path::Direct { Port::Proxy } else { Port::Cluster };
+    abandon_stream_on_port(port, path, is_forwarded, duration, later_write).await
+}
+
+async fn abandon_stream_on_port(
+    port: Port,
+    path: Path,
+    is_forwarded: bool,
+    duration: Duration,
+    later_write: &str,
+) -> String {
     let [entry, owner] = Deployment::default().start_nodes().await;
     let (key, mut other) = (owner.find_owned_key(), owner.connect());
-    let port = if is_forwarded || path != Path::Direct { Port::Proxy } else { Port::Cluster };
     let node = if is_forwarded { &entry } else { &owner };
     let stream = start_stream(node, port, path, &create_round(&key));
     // Each conflict makes the node read ahead.
@@ -270,7 +280,18 @@ async fn one_hold_releases_all_overtaken_writes_of_a_backfill() {
 /// The node owes the connection no output. Other keys have filled its table of recent writes.
 #[tokio::test(start_paused = true)]
 async fn backfill_of_an_idle_connection_starts_on_a_busy_node() {
-    for client_buffer_bytes in [8 << 20, 512 << 20] {
+    check_idle_backfill(&[8 << 20, 512 << 20]).await;
+}
+
+/// Known issue: journal/bugs/slow-contended-backlog-exhausts-buffers.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "UNAVAILABLE")]
+async fn known_bug_backfill_of_an_idle_connection_starts_with_small_client_buffers() {
+    check_idle_backfill(&[4 << 20]).await;
+}
+
+async fn check_idle_backfill(buffer_sizes: &[usize]) {
+    for &client_buffer_bytes in buffer_sizes {
         let mut deployment = Deployment::default();
         deployment.engine_config.write_queue_bytes = 16 << 20;
         deployment.server_config.client_buffer_bytes = client_buffer_bytes;
@@ -335,7 +356,16 @@ async fn first_write_of_a_backfill_runs_behind_a_conflict_only_with_memory_for_i
 
 #[tokio::test(start_paused = true)]
 async fn backlog_without_memory_for_a_hold_loses_only_its_overtaken_writes() {
-    let server_config = ServerConfig { client_buffer_bytes: 400 << 10, ..ServerConfig::default() };
+    check_refused_writes(400 << 10, Port::Proxy, &[200]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_client_buffers_suffice_for_one_hold() {
+    check_refused_writes(4 << 20, Port::Cluster, &[]).await;
+}
+
+async fn check_refused_writes(client_buffer_bytes: usize, owner_port: Port, expected: &[usize]) {
+    let server_config = ServerConfig { client_buffer_bytes, ..ServerConfig::default() };
     let [entry, owner] = Deployment { server_config, ..Deployment::default() }.start_nodes().await;
     let key = owner.find_owned_key();
     let other_key = (0..)
@@ -346,7 +376,7 @@ async fn backlog_without_memory_for_a_hold_loses_only_its_overtaken_writes() {
     commands[200] = create_write(&key);
     let script = format!("EVAL redis.call('DEL',ARGV[1]) 1 {key}2 {key}");
     for (node, port, delete) in [
-        (&owner, Port::Proxy, format!("DEL {key}")),
+        (&owner, owner_port, format!("DEL {key}")),
         (&entry, Port::Proxy, format!("DEL {key}")),
         (&entry, Port::Proxy, script),
     ] {
@@ -357,7 +387,7 @@ async fn backlog_without_memory_for_a_hold_loses_only_its_overtaken_writes() {
         };
         let (replies, _) = tokio::join!(client.run_pipeline(&commands), delete);
         let errors = replies.iter().enumerate().filter(|(_, reply)| reply.starts_with('-'));
-        assert_eq!(Vec::from_iter(errors.map(|(index, _)| index)), [200], "{port:?}");
+        assert_eq!(Vec::from_iter(errors.map(|(index, _)| index)), expected, "{port:?}");
     }
 }
 
@@ -421,4 +451,55 @@ async fn contended_backlog_behind_the_balancer_replaces_no_later_write() {
 async fn known_bug_slow_contended_backlog_needs_no_growing_buffer() {
     let (_, error_count) = run_contended_stream(true, 4 << 20, "SET key 1").await;
     assert_eq!(error_count, 0, "a healthy backlog got an error");
+}
+
+#[tokio::test(start_paused = true)]
+async fn short_backlog_behind_a_proxy_on_the_direct_port_undoes_no_delete() {
+    let duration = Duration::from_millis(1000);
+    let length =
+        abandon_stream_on_port(Port::Cluster, Path::Proxy, false, duration, "DEL key").await;
+    assert_eq!(length, ":0", "the abandoned backlog applied");
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_backlog_behind_a_proxy_on_the_direct_port_undoes_no_delete() {
+    let duration = Duration::from_millis(5000);
+    let length =
+        abandon_stream_on_port(Port::Cluster, Path::Proxy, false, duration, "DEL key").await;
+    assert_eq!(length, ":0", "the abandoned backlog applied");
+}
+
+/// Known issue: journal/bugs/backlog-behind-other-proxy.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the abandoned backlog applied")]
+async fn known_bug_backlog_behind_a_proxy_on_the_direct_port_replaces_no_write() {
+    let duration = Duration::from_millis(5000);
+    let length =
+        abandon_stream_on_port(Port::Cluster, Path::Proxy, false, duration, "SET key new").await;
+    assert_eq!(length, ":3", "the abandoned backlog applied");
+}
+
+/// Known issue: journal/bugs/backlog-behind-other-proxy.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the abandoned backlog applied")]
+async fn known_bug_contended_backlog_behind_a_proxy_replaces_no_later_write() {
+    let [node] = Deployment::default().start_nodes().await;
+    let (stream, mut other) =
+        (start_stream(&node, Port::Proxy, Path::Proxy, &create_round("key")), node.connect());
+    for _ in 0..100 {
+        other.call("SET keyother 1").await;
+        sleep(Duration::from_millis(100)).await;
+    }
+    assert_eq!(stream.error_count.load(Ordering::Relaxed), 0);
+    stream.close.cancel();
+    assert_eq!(other.call("SET key new").await, "+OK");
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(other.call("STRLEN key").await, ":3", "the abandoned backlog applied");
+}
+
+#[tokio::test(start_paused = true)]
+async fn backlog_beside_overwrites_keeps_half_of_its_rate() {
+    let (free_count, _) = run_contended_stream(false, 512 << 20, "SET unrelated 1").await;
+    let (contended_count, _) = run_contended_stream(false, 512 << 20, "SET key 1").await;
+    assert!(2 * contended_count > free_count, "the conflicts more than halved the rate");
 }

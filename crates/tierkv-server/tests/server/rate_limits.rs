@@ -149,8 +149,39 @@ async fn long_pipeline_gets_its_replies_before_a_client_timeout() {
 
 #[tokio::test(start_paused = true)]
 async fn write_that_waits_beyond_write_timeout_applies_only_if_its_client_is_connected() {
+    check_waiting_writes(4).await;
+}
+
+/// Known issue: journal/bugs/rate-limit-refuses-many-connections.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "UNAVAILABLE too many connections")]
+async fn known_bug_connections_wait_for_the_rate_limit_beyond_a_client_timeout() {
+    check_waiting_writes(8).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn wait_separates_no_expiry_from_its_write() {
     let [node] = create_deployment().start_nodes().await;
-    let mut clients = join_all([(); 4].map(|()| connect_as(&node, Port::Proxy, "slow"))).await;
+    let (mut client, mut other) = (
+        connect_as(&node, Port::Proxy, "slow").await,
+        connect_as(&node, Port::Proxy, "free").await,
+    );
+    let start_time = Instant::now();
+    client.send(&[["SET k 1"; 11].as_slice(), &["EXPIRE k 100"; 4], &["SET k 2"]].concat()).await;
+    let mut times_seconds = Vec::new();
+    for index in 0..16 {
+        assert!(!client.receive().await.starts_with('-'));
+        times_seconds.push(start_time.elapsed().as_secs());
+        // All commands have run by the third reply.
+        assert!(index != 2 || other.call("GET k").await == "$2");
+    }
+    assert_eq!(times_seconds[10..], [10, 11, 12, 13, 14, 15]);
+}
+
+async fn check_waiting_writes(client_count: usize) {
+    let [node] = create_deployment().start_nodes().await;
+    let mut clients =
+        join_all((0..client_count).map(|_| connect_as(&node, Port::Proxy, "slow"))).await;
     for (index, client) in clients.iter_mut().enumerate() {
         client.send(&["GET k", &format!("SET k{index} 1")]).await;
     }
@@ -160,7 +191,13 @@ async fn write_that_waits_beyond_write_timeout_applies_only_if_its_client_is_con
         assert_eq!(client.receive_replies(2).await, ["$null", "+OK"]);
     }
     sleep(CLIENT_TIMEOUT).await;
-    assert_eq!(connect_as(&node, Port::Proxy, "free").await.call("GET k3").await, "$null");
+    assert_eq!(
+        connect_as(&node, Port::Proxy, "free")
+            .await
+            .call(&format!("GET k{}", client_count - 1))
+            .await,
+        "$null"
+    );
 }
 
 #[tokio::test(start_paused = true)]

@@ -82,7 +82,7 @@ pub fn raise_open_file_limit() -> Result<()> {
 }
 
 /// Returns the share of client connections in the limit on open files, once that has been raised. The SSD
-/// cache, the peers and the store share the rest.
+/// cache may take 3/8 of it, so an eighth remains for peers and the store.
 pub fn get_max_client_descriptors() -> usize {
     getrlimit(Resource::Nofile).maximum.map_or(usize::MAX, |count| (count / 2) as usize)
 }
