@@ -15,7 +15,9 @@ Trims and TTLs add no ledger entry, and an import consulted only the ledger.
 
 ## Fix
 
-For an export of its verified history, the cluster also compares each row with the key's current record (L11). An absent key is dropped like a deleted one. A key that lacks a part of the row, or has a shorter TTL, is left, and the import exits 1. `--undo-flushall` restores both.
+For an export of its verified history, the cluster also compares each row with the key's current record (L11). A key that is absent, lacks a part of the row, or has a shorter TTL, is left, and the import exits 1. `--undo-flushall` restores such data.
+
+At first an absent key counted as deleted, so the import silently omitted the keys that a restore had removed (0.3/export-check-1). Equal elements of a list also counted once (0.3/export-check-2).
 
 A key, field or member that ended and was then written again looks overwritten, so the import still restores its exported value. Telling them apart would need an entry for every trim and TTL, as beside a snapshot.
 

@@ -98,8 +98,8 @@ impl ImportSummary {
             self.unmerged_row_count == 0,
             "{} rows were not imported, because their keys have data that was moved there since the export, \
              or a field or member that was also deleted since the source time; without --bulk, the \
-             latter leaves only lists. A key is also left if it has lost a field or member without a delete, as by \
-             a trim, or has a shorter TTL than in the export; --undo-flushall restores such data",
+             latter leaves only lists. A key is also left if it is absent or has lost a field or member without a delete, as by \
+             a trim or a restore, or has a shorter TTL than in the export; --undo-flushall restores such data",
             self.unmerged_row_count
         );
         ensure!(

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tierkv_format::collection::{CollectionView, Entry};
 use tierkv_format::element::Element;
-use tierkv_format::ended_data::{EndedData, ExportedRow};
+use tierkv_format::ended_data::ExportedRow;
 use tierkv_format::hash::{HashEditor, HashEntry, HashView};
 use tierkv_format::ledger::MIRROR_IDS;
 use tierkv_format::record::MAX_VALUE_BYTES;
@@ -278,12 +278,12 @@ impl<'a> ImportRow<'a> {
             && self.restore_before_ms.is_none()
     }
 
-    /// Returns what [`Self::write_row`] would bring back.
-    pub fn find_ended_data(
+    /// Returns whether [`Self::write_row`] may bring back trimmed or expired data.
+    pub fn has_ended_data(
         &self,
         keyspace: &mut dyn Keyspace,
         dropped_indexes: &[usize],
-    ) -> Result<Option<EndedData>, CommandError> {
+    ) -> Result<bool, CommandError> {
         let fields = self.fields.list_entries().map(|entry| {
             entry.map(|entry| Element {
                 name: entry.field,
@@ -310,7 +310,7 @@ impl<'a> ImportRow<'a> {
             ExportedRow { kind, expiry_ms: self.expiry_ms, elements },
             OldValue(keyspace.get(self.key)),
         );
-        Ok(row.find_ended_data(current.view(), keyspace.get_time_ms())?)
+        Ok(row.has_ended_data(current.view(), keyspace.get_time_ms())?)
     }
 
     /// Returns whether the row replaces its key by nothing.

@@ -1,13 +1,12 @@
 //! Uploads the run of an open ingest, without the data that the ledger drops. It runs outside the
 //! nodes and uses only the store, so any source of sorted records can supply it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tierkv_format::element::{list_elements, replace_elements};
-use tierkv_format::ended_data::EndedData;
 use tierkv_format::ledger::LedgerKey;
 use tierkv_format::segment::BlockRecords;
 use tierkv_format::{ClusterRecord, FormatError, Manifest, NamespaceId, Record, RecordRef};
@@ -200,7 +199,7 @@ impl IngestBuilder {
         loop {
             source.check_floor_batch(self.manifest.get_floor_batch())?;
             let read = async {
-                let mut deleted = self
+                let deleted = self
                     .tree
                     .find_deleted_data(
                         &self.ledger_key,
@@ -219,14 +218,7 @@ impl IngestBuilder {
                 );
                 if must_keep_ended_data {
                     let now_ms = self.manifest.clock_ms.max(ingest.start_ms);
-                    let mut rows = BTreeMap::from_iter(deleted.iter().cloned());
-                    for (index, data) in tree.find_ended_data(records, &deleted, now_ms).await? {
-                        match data {
-                            EndedData::Row => _ = rows.insert(index, DeletedData::Row),
-                            EndedData::Part => _ = unmerged_indexes.insert(index),
-                        }
-                    }
-                    deleted = Vec::from_iter(rows);
+                    unmerged_indexes.extend(tree.find_ended_data(records, &deleted, now_ms).await?);
                 }
                 Ok((deleted, unmerged_indexes))
             };

@@ -8,7 +8,6 @@ use tierkv_commands::{
 };
 use tierkv_engine::{Namespace, RowFilter, Source, WriteRequest};
 use tierkv_format::collection::CollectionView;
-use tierkv_format::ended_data::EndedData;
 use tierkv_format::hash::HashView;
 use tierkv_format::ledger::MIRROR_IDS;
 use tierkv_format::{Expiry, KeyHasher, RecordKind, RecordRef};
@@ -122,12 +121,11 @@ fn import_row(
             Ok(ImportOutcome::Unmerged)
         }
         (RowFilter::Keep { dropped_indexes }, None) => {
-            if row.must_keep_ended_data() && keyspace.transaction.is_own_export(source) {
-                match row.find_ended_data(keyspace, &dropped_indexes)? {
-                    Some(EndedData::Row) => return Ok(ImportOutcome::Deleted),
-                    Some(EndedData::Part) => return Ok(ImportOutcome::Unmerged),
-                    None => {}
-                }
+            if row.must_keep_ended_data()
+                && keyspace.transaction.is_own_export(source)
+                && row.has_ended_data(keyspace, &dropped_indexes)?
+            {
+                return Ok(ImportOutcome::Unmerged);
             }
             let start_count = keyspace.transaction.get_write_count();
             let outcome = row.write_row(keyspace, &dropped_indexes)?;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tierkv_format::element::{Element, list_elements};
-use tierkv_format::ended_data::{EndedData, ExportedRow};
+use tierkv_format::ended_data::ExportedRow;
 use tierkv_format::key::is_request;
 use tierkv_format::ledger::{Deletion, LedgerEntry, LedgerKey};
 use tierkv_format::restore_entry::RestoreEntry;
@@ -172,7 +172,7 @@ impl Tree {
         records: &[RecordRef<'_>],
         deleted: &[(usize, DeletedData<'_>)],
         now_ms: u64,
-    ) -> Result<Vec<(usize, EndedData)>, VerifyError> {
+    ) -> Result<Vec<usize>, VerifyError> {
         let mut deleted = deleted.iter().peekable();
         let rows = (0..records.len()).map(|index| {
             let entry = deleted.next_if(|(other, _)| *other == index);
@@ -191,7 +191,7 @@ impl Tree {
                 expiry_ms: record.get_expiry_ms(),
                 elements,
             };
-            ended.extend(row.find_ended_data(current, now_ms)?.map(|data| (index, data)));
+            ended.extend(row.has_ended_data(current, now_ms)?.then_some(index));
             Ok(())
         })
         .await?;

@@ -144,21 +144,26 @@ fn import_of_own_export_brings_back_nothing_that_was_trimmed_or_has_expired() {
         let fixture = Fixture::start();
         fixture.run_commands(&["ZADD trimmed 1 a 2 b", "ZADD emptied 1 a", "HSET field a 1 b 2"]);
         fixture.run_commands(&["SET expired old", "SET shortened old", "SET overwritten old"]);
-        fixture.run_commands(&["HSET changed a old", "SET extended old EX 1000"]);
+        fixture.run_commands(&[
+            "HSET changed a old",
+            "SET extended old EX 1000",
+            "RPUSH list a b a b",
+        ]);
         fixture.run_export();
         fixture.run_commands(&["ZREMRANGEBYSCORE trimmed 1 1", "ZREMRANGEBYRANK emptied 0 0"]);
         fixture.run_commands(&["HPEXPIRE field 500 FIELDS 1 a", "PEXPIRE expired 500"]);
-        fixture.run_commands(&["EXPIRE shortened 1000", "SET overwritten new"]);
+        fixture.run_commands(&["EXPIRE shortened 1000", "SET overwritten new", "LTRIM list -2 -1"]);
         fixture.run_commands(&["HSET changed a new b new", "SET extended new EX 2000"]);
         while fixture.run_command("EXISTS expired") != Value::Int(0) {
             std::thread::sleep(std::time::Duration::from_millis(50));
         }
         let arguments = &fixture.list_import_variants("export")[variant_index];
-        fixture.assert_import_fails(arguments, "3 rows were not imported");
+        fixture.assert_import_fails(arguments, "6 rows were not imported");
         fixture.assert_members("trimmed", "b=2.0");
         for (command, expected) in [
             ("EXISTS emptied expired", 0),
             ("HLEN field", 1),
+            ("LLEN list", 2),
             ("PERSIST shortened", 1),
             ("HLEN changed", 1),
         ] {
