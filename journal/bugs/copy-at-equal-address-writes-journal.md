@@ -26,3 +26,8 @@ A pass makes three uploads and eight listings more, and fails at its end if the 
 A bucket that was restored from an old copy counts as a copy until `repair --accept-rollback`. `--forget` on a copy at an equal address waits up to 45 s for a pass of the original.
 
 At first, `--forget` detached the backup from such a bucket. A model tester showed that a restored source then left the fence open, and its later deletes returned (0.3/promotion-check-1).
+
+## After a repair of the copy
+
+An independent model tester found that `repair --accept-rollback` on such a copy makes it the backup's source (0.3/export-check-3). Its deletes enter the journal, and after its first pass the original's deletes get `INDETERMINATE`.
+The repair cannot tell it from the restored original, which must take the backup over. Run `backup --forget` on a copy before its repair.

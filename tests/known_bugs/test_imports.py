@@ -1,6 +1,7 @@
 """Imports, exports and migrations."""
 
 import signal
+import time
 
 import pytest
 
@@ -123,3 +124,22 @@ def test_migration_accepts_a_resp3_url(deployment: Deployment, has_trigger: bool
     migration.send_signal(signal.SIGINT)
     status, output = migration.wait(120), deployment.read_log("migrate")
     check_promise(status == 0, f"exit status {status}: {output}")
+
+
+@pytest.mark.known_bug("0.3/migrate-interrupt")
+def test_known_bug_migration_survives_a_pause_while_it_waits_for_its_source(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    deployment.create_cluster()
+    source, url = start_source(deployment)
+    source.run_checked(("SET", "key", "value"))
+    migration = start_migration(deployment, url)
+    source.run_checked(("CLIENT", "PAUSE", 4000))
+    time.sleep(2)
+    if has_trigger:
+        migration.send_signal(signal.SIGSTOP)
+        time.sleep(0.5)
+        migration.send_signal(signal.SIGCONT)
+    time.sleep(3)
+    migration.send_signal(signal.SIGINT)
+    check_promise(migration.wait(120) == 0, "the migration failed")

@@ -53,6 +53,8 @@ pub struct State {
     /// The registration that the command challenged, and its remaining wait.
     command: Option<(Registration, u8)>,
     is_forgotten: bool,
+    /// The processes in the record that the command's own upload has destroyed.
+    listed_process_count: Option<usize>,
     /// The process whose upload over a lost registration may still apply.
     restoring_index: Option<usize>,
     /// The remaining wait of a claimant that has seen process 0 superseded (V2).
@@ -130,6 +132,17 @@ impl Forgetting {
 
     fn add_command_steps(&self, steps: &mut Steps<'_, State>) {
         let (state, latest) = (steps.state, steps.state.registration);
+        if let Some(count) = state.listed_process_count {
+            // The heads name each later process that can confirm a read.
+            if state.processes[count..].iter().all(Option::is_none)
+                || self.has_defect(Defect::ReplaceLaterDamage)
+            {
+                steps.add(ENVIRONMENT, "the command replaces a damaged record", |state| {
+                    state.is_forgotten = true
+                });
+            }
+            return;
+        }
         let Some((challenged, wait)) = state.command else {
             let first_index =
                 if self.has_defect(Defect::IgnorePredecessor) { latest.process_index } else { 0 };
@@ -152,20 +165,16 @@ impl Forgetting {
             || (is_same_process
                 && latest.open_challenge.is_some()
                 && self.has_defect(Defect::AcceptOtherChallenge));
-        // The heads name each later process that can confirm a read.
-        let has_later_process =
-            state.processes.iter().skip(challenged.process_index + 1).any(Option::is_some);
-        if wait == 0
-            && (!has_later_process || self.has_defect(Defect::ReplaceLaterDamage))
-            && !is_same_process
-        {
-            steps.add(
-                ENVIRONMENT,
-                "a later record is torn, and the command replaces it",
-                |state| state.is_forgotten = true,
-            );
-        }
         if wait == 0 && is_unanswered {
+            steps.add(ENVIRONMENT, "the command's upload is torn", |state| {
+                state.listed_process_count = Some(state.processes.len());
+                // No process finds itself in that object.
+                state.registration = Registration {
+                    process_index: PROCESS_COUNT,
+                    is_stopped: true,
+                    open_challenge: None,
+                };
+            });
             steps.add(ENVIRONMENT, "the command forgets the node", |state| {
                 state.is_forgotten = true
             });
