@@ -1,9 +1,9 @@
 # Writes timed out for minutes after an outage that filled the queues
 
 - ID: K13
-- State: partly fixed
+- State: fixed
 - Found by: the outage scenario on 40 nodes
-- Test: `writes_succeed_within_a_minute_after_an_outage_that_filled_the_queue` and the four tests after it in `crates/tierkv-server/tests/server/slow_stores.rs`, and `crates/tierkv-store/tests/store/slow_links.rs`
+- Test: `writes_succeed_within_a_minute_after_an_outage_that_filled_the_queue` and the tests after it in `crates/tierkv-server/tests/server/slow_stores.rs`, and `crates/tierkv-store/tests/store/slow_links.rs`
 
 ## Symptom
 
@@ -41,9 +41,17 @@ The first test later proved to depend on its seed: unrelated random draws made i
 | Further change, cumulative | Seeds of 24 with an error after 60 s |
 |---|---|
 | Only full batches wait at `memtable_bytes`; the others at twice that. The backlog had left current writes no room until its flushes ended | 6 |
-| An outage of 5 s sets the upload limit to its minimum. After fast failures, 64 MiB of logs had started together and timed out | 1 (73 s; cause not traced) |
+| An outage of 5 s sets the upload limit to its minimum. After fast failures, 64 MiB of logs had started together and timed out | 1 (73 s) |
+
+With later code, 4 of 36 seeds had errors until 72 or 73 s. In those, one namespace's memtable was full, and its first flush finished after the second flushes of the others.
+Its table had timed out behind the 8 MiB of logs on the link, and the retry had joined the end of the queue.
+
+| Further change, cumulative | Seeds with an error after 60 s |
+|---|---|
+| The retry of a table upload precedes the waiting first attempts | 2 of 36 (64 s) |
+| Its timeout also covers as many bytes of logs, up to 8 MiB | 0 of 48 |
 
 ## Cost
 
 After a timeout, flushes and compactions regain their parallelism over a few round trips. They run one request at a time on a store that gives each connection less than about 3 MB/s.
-A hung table upload can take four times as long to be repeated. While over 16 MiB are queued, a commit of over 16 KiB takes one more PUT latency. During a drain, a backfill is refused instead of slowed.
+A hung table upload can take four times as long, and 2 s more, to be repeated. While over 16 MiB are queued, a commit of over 16 KiB takes one more PUT latency. During a drain, a backfill is refused instead of slowed.

@@ -42,6 +42,8 @@ pub(crate) struct Call<'a> {
     pub hedge_policy: Option<HedgePolicy>,
     /// See [`crate::Store::for_shared_logs`].
     pub is_shared_log: bool,
+    /// An earlier request of this call has failed.
+    pub is_retry: bool,
 }
 
 impl Call<'_> {
@@ -65,6 +67,7 @@ impl Call<'_> {
                 && self.is_repeatable
                 && self.byte_count >= MIN_BULK_COMMIT_BYTES,
             exceeds_window: false,
+            is_retry: self.is_retry,
         }
     }
 }
@@ -95,6 +98,7 @@ impl Executor {
             is_repeatable: true,
             hedge_policy: None,
             is_shared_log: false,
+            is_retry: false,
         }
     }
 
@@ -188,7 +192,7 @@ impl Executor {
     /// Runs `call`, whose first request uses `permit`.
     pub async fn run_admitted_call<T, F>(
         &self,
-        call: Call<'_>,
+        mut call: Call<'_>,
         mut permit: Permit,
         send: impl Fn(Arc<dyn Backend>, String) -> F,
     ) -> Result<T, StoreError>
@@ -216,6 +220,7 @@ impl Executor {
                 && !error.is_final()
                 && attempt_count < self.config.max_attempt_count
                 && self.wait_for_retry(&call, attempt_count).await;
+            call.is_retry = true;
             // If the retry is not admitted, the store's error is the more useful cause.
             let next_permit = if may_retry { self.acquire_permit(&call).await.ok() } else { None };
             permit = next_permit.ok_or_else(|| StoreError::from_backend(call.key, error))?;

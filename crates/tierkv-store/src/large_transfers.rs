@@ -12,6 +12,8 @@ use crate::config::{Priority, StoreConfig};
 const MIN_LARGE_BYTES: u64 = 8 << 20;
 /// The longest timeout suffices for a link of 8 Mbit/s. A longer one would delay the repeat of a hung request.
 const MAX_TIMEOUT_FACTOR: u32 = 4;
+/// On a slow link, a table's upload shares the link with this much of logs. Its timeout covers them too.
+const MAX_CONCURRENT_LOG_BYTES: u64 = 8 << 20;
 
 /// Such a request is not hedged, because the copies would share the link and all time out.
 pub(crate) fn is_large_transfer(method: Method, priority: Priority, byte_count: u64) -> bool {
@@ -35,7 +37,12 @@ impl TimeoutFactor {
     ) -> Duration {
         let factor =
             if is_large_transfer(method, priority, byte_count) { self.0.load(Relaxed) } else { 1 };
-        config.get_request_timeout(priority, byte_count.saturating_mul(factor.into()))
+        let is_table_upload = method == Method::Put && priority >= Priority::Warmup;
+        let log_bytes = if is_table_upload { byte_count.min(MAX_CONCURRENT_LOG_BYTES) } else { 0 };
+        config.get_request_timeout(
+            priority,
+            byte_count.saturating_mul(factor.into()).saturating_add(log_bytes),
+        )
     }
 
     /// Allows the next large transfer twice the `duration` of one that has finished or timed out.

@@ -37,6 +37,7 @@ pub(crate) struct RequestInfo {
     pub is_bulk_commit: bool,
     /// A bulk commit that runs beside the upload window, one at a time.
     pub exceeds_window: bool,
+    pub is_retry: bool,
 }
 
 impl RequestInfo {
@@ -52,7 +53,11 @@ impl RequestInfo {
 
     /// Whether it uploads a large log, or an object of a flush or a compaction.
     pub fn is_bulk_upload(&self) -> bool {
-        self.is_bulk_commit || (self.priority >= Priority::Warmup && self.method == Method::Put)
+        self.is_bulk_commit || self.is_background_upload()
+    }
+
+    fn is_background_upload(&self) -> bool {
+        self.priority >= Priority::Warmup && self.method == Method::Put
     }
 
     fn is_background_download(&self) -> bool {

@@ -61,7 +61,15 @@ impl WaitQueue {
         self.next_sequence += 1;
         self.lengths[index] += 1;
         let waiter = Waiter { request, sender, sequence: self.next_sequence };
-        self.lanes[index].entry(key).or_default().push_back(waiter);
+        let lane = self.lanes[index].entry(key).or_default();
+        // Otherwise the flush that its namespace's commits wait for would follow all later ones.
+        match waiter.request.is_retry && waiter.request.is_background_upload() {
+            true => {
+                let retry_count = lane.iter().take_while(|other| other.request.is_retry).count();
+                lane.insert(retry_count, waiter)
+            }
+            false => lane.push_back(waiter),
+        }
         receiver
     }
 

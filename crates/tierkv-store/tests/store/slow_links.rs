@@ -1,10 +1,12 @@
 //! Transfers that would all time out if they shared the link.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
-use tierkv_store::{Fault, FaultRule, Latency, Priority};
+use tierkv_runtime::Env;
+use tierkv_store::{Fault, FaultRule, Latency, MemoryBackend, Priority, Store, StoreConfig};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::create_store;
@@ -81,4 +83,30 @@ async fn uploads_run_in_parallel_again_after_an_outage() {
     let start_time = Instant::now();
     try_join_all((0..40).map(upload)).await.unwrap();
     assert!(start_time.elapsed() < Duration::from_secs(1), "{:?}", start_time.elapsed());
+}
+
+/// The limit on requests lets one upload of a flush run at a time.
+#[tokio::test(start_paused = true)]
+async fn retry_of_a_flush_precedes_later_flushes() {
+    let backend = MemoryBackend::new(1);
+    backend.set_latency(Latency::Fixed(Duration::from_secs(1)));
+    backend.set_faults([FaultRule::new(Fault::Timeout).with_count(1)]);
+    let config = StoreConfig { max_in_flight_request_count: 8, ..StoreConfig::default() };
+    let store = Store::new(Env::for_test(1), Arc::new(backend), config);
+    let upload = async |index| {
+        store.create(&format!("t/{index}"), Bytes::from("row"), Priority::Warmup).await.unwrap();
+        Instant::now()
+    };
+    let end_times = join_all((0..6).map(upload)).await;
+    let earlier_count = end_times.iter().filter(|time| **time < end_times[0]).count();
+    assert_eq!(earlier_count, 1, "only the upload that started during the backoff may come first");
+}
+
+/// A link of 2.1 MB/s needs that long for the table and for 8 MiB of logs that were sent before it.
+#[tokio::test(start_paused = true)]
+async fn table_upload_behind_a_window_of_logs_does_not_time_out() {
+    let (backend, store) = create_store(1);
+    backend.set_latency(Latency::Fixed(Duration::from_millis(7500)));
+    let result = store.create("t/1", Bytes::from(vec![1; 7 * MIB]), Priority::Warmup).await;
+    assert_eq!((result, store.get_statistics().timeouts_total), (Ok(()), 0));
 }
