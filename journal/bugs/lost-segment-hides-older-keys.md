@@ -15,8 +15,8 @@ The only stored filter is in the lost object, and a flush spans the namespace. N
 
 ## Fix
 
-No rule for reads can fix it: the remaining objects do not show whether the lost segment replaced or deleted an older key, so any value may be stale.
-It needs a second stored copy of every filter, which is a format change and a further PUT for each segment. That was not implemented.
+No rule for reads can fix it. Take two histories whose lost segments have the same size, key count and range, and of which one deletes an older key. The remaining objects differ only in checksums, so a read that returns the key in one returns a deleted key in the other.
+Data that is already stored can therefore not be helped. New data would need a second stored copy of every filter, which is a format change and a further PUT for each segment. That was not implemented.
 
 ## Cost
 

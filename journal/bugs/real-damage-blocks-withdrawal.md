@@ -17,7 +17,8 @@ A withdrawal must read the run's own records, which may be newer, and gave up th
 
 The range of a table segment is withdrawn except in the positions of the unreadable blocks. Simulation seeds combine real damage with wrong replies again.
 
-Keys in those positions stay errors, because the lost blocks may hold newer versions; for a missing segment that is its whole range ([no filter is left](lost-segment-hides-older-keys.md)). The range of a log also stays while another log of its provisional run, or a segment under it, is damaged. The simulation allows `CORRUPT` in such ranges. With both faults forced in every seed, 5 of 1,500 seeds had one.
+Keys in those positions stay errors, because the lost blocks may hold newer versions; for a missing segment that is its whole range ([no filter is left](lost-segment-hides-older-keys.md)). In the expected failure, a later delete of a key could have been merged into the lost segment, and nothing that remains shows whether it was. So no rule on today's objects can pass it and also keep that key deleted.
+The range of a log also stays while another log of its provisional run, or a segment under it, is damaged. The simulation allows `CORRUPT` in such ranges. With both faults forced in every seed, 5 of 1,500 seeds had one.
 
 ## Cost
 

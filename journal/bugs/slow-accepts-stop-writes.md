@@ -3,7 +3,7 @@
 - ID: K14
 - State: partly fixed
 - Found by: a load test behind a saturated relay
-- Test: `requests_use_the_accepted_connections_of_a_store_that_accepts_no_more` in `crates/tierkv-s3/tests/s3/replies.rs`, and `test_writes_recover_on_a_store_that_accepts_connections_slowly` in `tests/clients/test_overload.py`
+- Test: `requests_use_the_accepted_connections_of_a_store_that_accepts_no_more` and the expected failure `known_bug_later_burst_uses_the_accepted_connections` in `crates/tierkv-s3/tests/s3/replies.rs`, and `test_writes_recover_on_a_store_that_accepts_connections_slowly` in `tests/clients/test_overload.py`
 
 ## Symptom
 
@@ -20,6 +20,7 @@ Each prompt reply on a new connection raises the limit, and a probe every 100 ms
 
 With that alone, the first burst still filled the queue, and the cluster converged after 28 s. So a process also starts with a limit of 32, until that has delayed nothing for 10 s. In one run, every write then succeeded from the sixth second on. Beside a compiler on the same four cores, that took 5 to 11 s.
 A permanent limit was rejected, because it would add round trips to every wide cold fetch. Lowering the limit after each slow first reply was tried and dropped: with it, 20 such runs took 6 to 11 s.
+A later attempt restored the limit of 32 after 10 s without a new connection. The expected failure passed, but on a healthy store with replies after 600 ms, 200 concurrent reads took 2.15 s instead of 1.29 s, which exceeds `read_timeout`. It was dropped.
 
 The Python test's clients did not reconnect when a node closed their connections in the first seconds. Most runs then measured only one or two nodes, and a run that lost all three would fail. They now reconnect.
 

@@ -1,8 +1,12 @@
 //! Replies that neither the stand-in nor MinIO produces on demand.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
+use tierkv_s3::S3Backend;
 use tierkv_store::{Backend, BackendError, Condition, ListStart, Priority, PutOutcome};
+use tokio::time::{sleep, timeout};
 
 use crate::mock::{MockServer, create_response};
 use crate::{connect_store, create_config, get_check_error};
@@ -11,7 +15,7 @@ async fn connect_to_fixed_reply(
     status: u16,
     headers: &'static [(&'static str, &'static str)],
     body: &'static str,
-) -> (std::sync::Arc<tierkv_s3::S3Backend>, tierkv_store::Store) {
+) -> (Arc<S3Backend>, tierkv_store::Store) {
     let server = MockServer::start(move |_| create_response(status, headers, body)).await;
     connect_store(create_config("s3://bucket", &server.endpoint)).await
 }
@@ -159,20 +163,35 @@ async fn read_succeeds_after_all_pooled_connections_go_silent() {
     assert_eq!(store.get_statistics().timeouts_total, 0, "no hedge used a new connection");
 }
 
+/// Sends `request_count` concurrent requests, and returns how many are answered within 3 s.
+async fn count_replies(backend: &Arc<S3Backend>, request_count: usize) -> usize {
+    let mut requests = tokio::task::JoinSet::new();
+    for backend in std::iter::repeat_n(backend.clone(), request_count) {
+        requests.spawn(async move { timeout(Duration::from_secs(3), backend.get("key")).await });
+    }
+    requests.join_all().await.iter().filter(|reply| matches!(reply, Ok(Ok(_)))).count()
+}
+
 #[tokio::test]
 async fn requests_use_the_accepted_connections_of_a_store_that_accepts_no_more() {
     let server = MockServer::start(|_| create_response(200, &[("etag", "\"1\"")], "content")).await;
     server.max_connection_count.store(4, Ordering::Relaxed);
     let (backend, _) = connect_store(create_config("s3://bucket", &server.endpoint)).await;
-    let count_replies = async |timeout: std::time::Duration| {
-        let mut requests = tokio::task::JoinSet::new();
-        for backend in std::iter::repeat_n(backend.clone(), 50) {
-            requests.spawn(async move { tokio::time::timeout(timeout, backend.get("key")).await });
-        }
-        requests.join_all().await.iter().filter(|reply| matches!(reply, Ok(Ok(_)))).count()
-    };
-    let first_count = count_replies(std::time::Duration::from_secs(3)).await;
+    let first_count = count_replies(&backend, 50).await;
     assert!((4..25).contains(&first_count), "{first_count} of 50 requests were answered");
-    let second_count = count_replies(std::time::Duration::from_secs(3)).await;
+    let second_count = count_replies(&backend, 50).await;
     assert!(second_count > 25, "{second_count} of 50 repeated requests were answered");
+}
+
+/// Known issue: journal/bugs/slow-accepts-stop-writes.md
+#[tokio::test]
+#[should_panic(expected = "requests of a later burst were answered")]
+async fn known_bug_later_burst_uses_the_accepted_connections() {
+    let server = MockServer::start(|_| create_response(200, &[("etag", "\"1\"")], "content")).await;
+    server.max_connection_count.store(4, Ordering::Relaxed);
+    let (backend, _) = connect_store(create_config("s3://bucket", &server.endpoint)).await;
+    // The limit of a starting process ends after 10 s.
+    sleep(Duration::from_secs(11)).await;
+    let reply_count = count_replies(&backend, 100).await;
+    assert!(reply_count > 50, "{reply_count} of 100 requests of a later burst were answered");
 }
