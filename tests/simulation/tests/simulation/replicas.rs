@@ -21,7 +21,11 @@ const REQUIRED_PROBES: &str = "
 #[test]
 fn seeds_pass_with_replicas_and_reach_their_rare_paths() {
     let mut missing_probes = BTreeSet::from_iter(REQUIRED_PROBES.split_whitespace());
-    for seed in 0..90 {
+    for seed in 0..MAX_SEED_COUNT {
+        // Any change of timing changes which seeds reach the rarest path.
+        if seed >= 90 && missing_probes.is_empty() {
+            break;
+        }
         let parameters = match (seed % 3, Parameters::draw(seed).with_replicas()) {
             (0, parameters) if seed % 2 == 0 => parameters.with_scripts(),
             (0, parameters) => parameters.with_collections(),
