@@ -16,11 +16,12 @@ Those takeovers needed 2 to 9 s, on a store that all nodes' queues kept busy.
 
 ## Fix
 
-A node refuses planned moves while it has timed-out writes queued after an outage. It does so only for five times `write_timeout` after the outage or the last such commit, so a node whose uploads hang still loses its namespaces.
+A node refuses planned moves while it has timed-out writes queued after an outage. It does so for at most two minutes, so a node whose uploads hang still loses its namespaces.
+The first version waited only while commits were less than 15 s apart. That had no bound, and ended too early when one commit took 25 s.
 A node that is stopping, or that alone lacks the store, does not wait.
 
 Without the fix, the test's reads fail 12 s after the outage.
 
 ## Cost
 
-A slow node keeps its namespaces until its queue has drained, and a rebalancing waits as long. A graceful stop during a drain can still fail reads for the time of a takeover.
+A slow node keeps its namespaces until its queue has drained, for up to two minutes, and a rebalancing waits as long. A graceful stop during a drain can still fail reads for the time of a takeover.

@@ -61,12 +61,12 @@ impl Engine {
         self.drain.get_progress_time(write_timeout, unanswered_since, Instant::now())
     }
 
-    /// Returns whether the node is committing the backlog of an outage, or is about to. It ends if
-    /// those commits stall.
-    pub fn has_outage_backlog(&self) -> bool {
+    /// Returns whether a planned move must wait, because the node is committing the backlog of an outage
+    /// or is about to. That ends after two minutes.
+    pub fn try_postpone_move(&self) -> bool {
         let Some(write_timeout) = &self.config.write_timeout else { return false };
-        self.drain.is_recovering(write_timeout.get(), Instant::now())
-            && self.list_namespaces().iter().any(|namespace| namespace.writer.has_timed_out_write())
+        self.list_namespaces().iter().any(|namespace| namespace.writer.has_timed_out_write())
+            && self.drain.try_postpone_move(write_timeout.get(), Instant::now())
     }
 
     pub fn find_backlog(&self) -> Option<Backlog> {

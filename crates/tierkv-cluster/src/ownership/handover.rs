@@ -314,7 +314,7 @@ pub(crate) async fn hand_over_namespace(
 fn is_move_postponed(ownership: &Ownership) -> bool {
     let state = ownership.membership.get_local_member().state;
     !matches!(state, NodeState::Draining | NodeState::StoreUnreachable)
-        && ownership.node.engine.has_outage_backlog()
+        && ownership.node.engine.try_postpone_move()
 }
 
 /// Returns `None` if the store does not answer an upload.

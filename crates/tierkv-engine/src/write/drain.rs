@@ -14,6 +14,8 @@ const MAX_GAP_FACTOR: u32 = 5;
 
 /// A drain starts at most this long after an outage.
 const MAX_START_DELAY: Duration = Duration::from_secs(60);
+/// Twice the time that a drain should take. A node whose uploads keep stalling never ends its backlog.
+const MAX_POSTPONEMENT: Duration = Duration::from_secs(120);
 
 #[derive(Default)]
 pub(crate) struct DrainDetector {
@@ -21,6 +23,8 @@ pub(crate) struct DrainDetector {
     late_commits: Mutex<Option<Range<Instant>>>,
     /// When a write last found the store down. Without an outage, a few slow namespaces must not fail the others.
     outage_time: Mutex<Option<Instant>>,
+    /// The first and the last of the recent calls of [`Self::try_postpone_move`].
+    postponements: Mutex<Option<Range<Instant>>>,
 }
 
 impl DrainDetector {
@@ -34,10 +38,23 @@ impl DrainDetector {
     }
 
     /// Returns whether a write has recently found the store down, or a drain has recently made progress.
-    pub fn is_recovering(&self, write_timeout: Duration, now: Instant) -> bool {
+    fn is_recovering(&self, write_timeout: Duration, now: Instant) -> bool {
         let commit_time = self.late_commits.lock().as_ref().map(|commits| commits.end);
         let latest_time = commit_time.max(*self.outage_time.lock());
         latest_time.is_some_and(|time| now - time <= write_timeout * MAX_GAP_FACTOR)
+    }
+
+    /// Returns whether a move waits for timed-out writes. Only a recovery starts such a wait, and it lasts for
+    /// [`MAX_POSTPONEMENT`] even without a commit, because one swap can follow many slow uploads.
+    pub fn try_postpone_move(&self, write_timeout: Duration, now: Instant) -> bool {
+        let mut postponements = self.postponements.lock();
+        postponements.take_if(|times| now - times.end > MAX_POSTPONEMENT / 2);
+        if postponements.is_none() && !self.is_recovering(write_timeout, now) {
+            return false;
+        }
+        let times = postponements.get_or_insert(now..now);
+        times.end = now;
+        now - times.start < MAX_POSTPONEMENT
     }
 
     /// Returns the time of the last late commit during a drain. `unanswered_since` is the store's value for
@@ -63,6 +80,19 @@ impl DrainDetector {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn moves_are_postponed_for_at_most_two_minutes_after_each_outage() {
+        let (detector, start) = (DrainDetector::default(), Instant::now());
+        let (timeout, get_time) =
+            (Duration::from_secs(3), |second| start + Duration::from_secs(second));
+        let postpone = |second: &u64| detector.try_postpone_move(timeout, get_time(*second));
+        assert!(!postpone(&0), "no outage");
+        for end_second in [10, 1000] {
+            detector.get_progress_time(timeout, Some(start), get_time(end_second));
+            assert_eq!((end_second..end_second + 600).filter(postpone).count(), 120);
+        }
+    }
 
     #[test]
     fn drain_needs_lasting_late_commits_and_ends_with_an_outage_or_a_gap() {
