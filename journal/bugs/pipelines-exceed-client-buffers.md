@@ -1,9 +1,9 @@
 # Long pipelines took a node to 1.5 times `client_buffer_limit`
 
 - ID: 0.3/N23
-- State: no longer shows
+- State: open
 - Found by: the simulation, in 1 of 3,000 seeds
-- Test: `pipelines_stay_within_small_client_buffers` in `tests/simulation/tests/simulation/request_path.rs`
+- Test: no dependable expected failure; seeds below 1,000 run in `pipelines_stay_within_small_client_buffers` in `tests/simulation/tests/simulation/request_path.rs`
 
 ## Symptom
 
@@ -15,7 +15,8 @@ Not traced for that seed, whose events have changed since. It may have been [the
 
 ## Fix
 
-None beyond that one. The seed passes, and the test now includes it. So did about 350 further seeds with small buffers, between 1,000 and 2,800.
+None beyond that one. On one build, the seed passed, and so did about 350 further seeds with small buffers. A few commits later, it reached 2.63 MB, which is 3% above the check's bound.
+So it can be neither a passing test nor a strict expected failure.
 
 The check has allowed a fifth above the limit since it was written. That is the promised margin for peaks of memory: the limits tighten only once the buffers are full, and each connection then finishes its step.
-The margin is narrow: with an intermediate version of another change, `reads_of_many_slots_stay_within_the_client_buffers` exceeded the check's bound by 1.3%. That was not traced.
+`reads_of_many_slots_stay_within_the_client_buffers` exceeded that bound by up to 1.3% on two builds. It still failed when a command of many slots waited for three times the size of its parts instead of twice, and for up to half of the buffers instead of a quarter. That change was not kept.
