@@ -26,8 +26,8 @@ which bounds the harm if overload makes probes fail. It repeats the vote until o
 ## A node without TCP
 
 That vote takes 4 s, and its limit of a tenth left a second such node in place. Neither can be relaxed, because a busy node fails the probes too. But the kernel completes a TCP connection however busy the process is.
-So a link that is silent for 500 ms starts a second vote, in which up to eight peers only connect, three times within 350 ms. A voter counts only if it gets a reply to its ping and connects to a third node.
-If none connects and two count, the node is ejected at once, as long as a majority remains.
+So a link that is silent for 500 ms starts a second vote, in which up to eight peers only connect, three times within 350 ms. A voter counts only if it gets a reply to its ping and connects to a third node at the first attempt. Both connections start together: with the control second, the end of a cluster-wide fault ejected healthy nodes.
+If none connects and most count, the node is ejected at once, as long as a majority remains.
 
 ## One broken path
 

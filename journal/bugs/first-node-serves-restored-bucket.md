@@ -1,9 +1,9 @@
 # A node that started first served a restored bucket, although others remembered a later state
 
-- ID: 0.3/cluster-1, 0.3/cluster-2, 0.3/guard-check-1, 0.3/guard-check-2
+- ID: 0.3/cluster-1, 0.3/cluster-2, 0.3/guard-check-1, 0.3/guard-check-2, 0.3/failover-check-2
 - State: fixed
 - Found by: an independent model tester
-- Test: `owner_of_an_old_copy_stops_once_a_node_that_remembers_has_started`, `nodes_that_start_together_refuse_an_old_copy_whose_sequences_have_advanced` and `replicas_of_an_old_copy_stop_with_their_owners` in `crates/tierkv-cluster/tests/cluster/rollback.rs`; `new_node_whose_directory_has_served_a_test_copy_serves_the_original` in `crates/tierkv/tests/process/rollback_guard.rs`; `tests/known_bugs/test_rollbacks.py`; the model `rollbacks`
+- Test: `owner_of_an_old_copy_stops_once_a_node_that_remembers_has_started`, `nodes_that_start_together_refuse_an_old_copy_whose_sequences_have_advanced` and `replicas_of_an_old_copy_stop_with_their_owners` in `crates/tierkv-cluster/tests/cluster/rollback.rs`; `new_node_whose_directory_has_served_a_test_copy_starts_only_once_that_is_empty` in `crates/tierkv/tests/process/rollback_guard.rs`; `tests/known_bugs/test_rollbacks.py`; the model `rollbacks`
 
 ## Symptom
 
@@ -21,7 +21,8 @@ So a witness cannot stop a healthy owner whose head was overwritten. An owner th
 Repairs and promotions fork the history on purpose. A later start of the ledger's floor, or an epoch that leads by 2,048, therefore ends the refusal.
 
 A tester found two flaws in the first version. Another drop on the copy reused the lost drop's number, so the commit now names the drop's job.
-And a spare machine that had once tested a copy stopped the whole cluster when it joined. A node that has no registration now discards the commits that it saved at another location.
+And a spare machine that had once tested a copy stopped the whole cluster when it joined. A node that has no registration now does not start if the heads lack a commit that it saved at another location, and its error names both causes.
+Discarding those commits was tried first. It revived keys, because a node that joined after a restored copy was taken looks the same. While such nodes do not start, the others keep serving that copy.
 
 Waiting for every registered node before a claim was rejected, because one dead node would block the cluster.
 

@@ -1,9 +1,9 @@
 # A node without TCP to its peers failed over late, and a second one much later
 
-- ID: 0.3/history-10, 0.3/history-14
+- ID: 0.3/history-10, 0.3/history-14, 0.3/failover-check-1
 - State: fixed
 - Found by: an independent model tester
-- Test: `each_of_two_nodes_without_tcp_fails_over_within_two_seconds` and `connections_that_fail_everywhere_eject_no_node` in `crates/tierkv-server/tests/server/peer_links.rs`; `tests/known_bugs/test_failovers.py`
+- Test: `each_of_two_nodes_without_tcp_fails_over_within_two_seconds`, `end_of_a_fault_of_all_connections_ejects_no_node` and `connections_that_fail_everywhere_eject_no_node` in `crates/tierkv-server/tests/server/peer_links.rs`; `tests/known_bugs/test_failovers.py`
 
 ## Symptom
 

@@ -21,17 +21,21 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// Two reports within this time make a peer appear in the statistics.
 const REPORT_LIFETIME: Duration = Duration::from_secs(6);
 
+/// A link is relayed only after failures for this long, because it stays relayed when the path works again.
+const RELAY_DELAY: Duration = Duration::from_secs(4);
+
 /// Returns whether a new link to the peer carries a request and its response, within 2 s.
 pub type LinkProber = Box<dyn Fn(LinkPeer) -> BoxFuture<'static, bool> + Send + Sync>;
 
 struct SentReport {
     time: Instant,
-    is_repeated: bool,
+    /// The first of the reports that followed each other within [`REPORT_LIFETIME`].
+    first_time: Instant,
 }
 
 impl SentReport {
     fn is_lasting(&self) -> bool {
-        self.is_repeated && self.time.elapsed() < REPORT_LIFETIME
+        self.time > self.first_time && self.time.elapsed() < REPORT_LIFETIME
     }
 }
 
@@ -70,7 +74,7 @@ impl LinkSupport<'_> {
         if previous_time.is_some_and(|previous_time| time < previous_time + REPORT_INTERVAL) {
             return;
         }
-        reports.insert(member.key, SentReport { time, is_repeated: previous_time.is_some() });
+        reports.entry(member.key).or_insert(SentReport { time, first_time: time }).time = time;
         let transport = self.0.transport.clone();
         self.0.node.env.spawn_detached(TaskClass::Control, async move {
             transport.call(&member, Body::LinkFailure(()), Attempts::new(3, 300)).await;
@@ -88,8 +92,13 @@ impl LinkSupport<'_> {
         reports.get(&peer.identity.node_key).is_some_and(SentReport::is_lasting)
     }
 
-    /// Returns the peer address of a random active node that may relay a link to `peer`.
+    /// Returns the peer address of a random active node that may relay a link to `peer`, if its failures have lasted.
     pub fn choose_relay(self, peer: LinkPeer) -> Option<SocketAddr> {
+        let first_time =
+            self.0.link_health.sent_reports.lock().get(&peer.identity.node_key)?.first_time;
+        if first_time.elapsed() < RELAY_DELAY {
+            return None;
+        }
         let mut relays = self.0.list_peers(|other| {
             other.is_live()
                 && other.state == NodeState::Active

@@ -7,9 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use futures::{StreamExt, stream};
 use prost::Message;
 use tierkv_cache::CacheDirectory;
-use tierkv_engine::{Engine, KnownCommit, RollbackGuard};
+use tierkv_engine::{Engine, KnownCommit, RollbackGuard, read_head};
 use tierkv_format::NamespaceId;
 use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64;
@@ -23,6 +24,7 @@ use crate::membership::{DirectoryHistory, LastProcess, has_served_other_bucket, 
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 /// Keeps the state of the most namespaces within the size limit of a state file.
 const MAX_SAVED_COMMIT_COUNT: usize = 5000;
+const HEAD_READ_CONCURRENCY: usize = 64;
 
 /// All copies of a bucket share the state. With one for each location, nodes that have moved to a copy
 /// would serve the outdated original again.
@@ -80,9 +82,8 @@ pub(crate) async fn load_sequences(
     let namespace_count = usize::from(engine.get_cluster_record().namespace_count);
     let number_bytes = (3 * namespace_count + 2) * size_of::<u64>();
     let (bytes, commit_bytes) = bytes.split_at(number_bytes.min(bytes.len()));
-    let SavedCommits { commits: mut known_commits, location_hash } =
-        SavedCommits::decode(commit_bytes)
-            .map_err(|error| ClusterError::RollbackGuard(error.to_string()))?;
+    let SavedCommits { commits: known_commits, location_hash } = SavedCommits::decode(commit_bytes)
+        .map_err(|error| ClusterError::RollbackGuard(error.to_string()))?;
     let mut sequences = Vec::from_iter(bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes));
     // Earlier releases neither write nor read the further numbers.
     let further_numbers = sequences.split_off(namespace_count.min(sequences.len()));
@@ -97,16 +98,19 @@ pub(crate) async fn load_sequences(
         );
         return Ok(SavedSequences::default());
     }
-    // One such commit would stop every owner, although this node has never been part of this bucket.
+    // A spare that has tested a copy looks like a node that joined after a restored copy was taken. Its
+    // commits would stop every owner, and discarding them could revive keys, so an operator decides.
     if !known_commits.is_empty()
         && location_hash != hash_location(engine)
         && is_unregistered(engine.get_store(), node_id).await?
+        && is_any_commit_missing(engine, &known_commits).await
     {
-        tracing::warn!(
-            "the cache directory last served a copy of this bucket at another location, and this node \
-             is new here, so its remembered commits are discarded"
-        );
-        known_commits.clear();
+        return Err(ClusterError::InvalidConfig(
+            "cache_dir remembers commits from another location of this cluster, which this bucket lacks; \
+             if the directory has served a test copy, empty it; if this bucket was restored from an old \
+             copy, its deleted keys are back, so stop all nodes and see `tierkv repair --accept-rollback`"
+                .into(),
+        ));
     }
     let decode_commit = |&[sequence, time_ms]: &[u64; 2]| LatestCommit { sequence, time_ms };
     let latest_commits = commits.as_chunks().0.iter().map(decode_commit).collect();
@@ -116,6 +120,16 @@ pub(crate) async fn load_sequences(
         known_commits,
         last_process_id: Some(process_id),
     })
+}
+
+/// Skips the heads that it cannot read. Their owners check the commits later.
+async fn is_any_commit_missing(engine: &Engine, commits: &[KnownCommit]) -> bool {
+    let is_missing = |commit: KnownCommit| async move {
+        let head = read_head(engine.get_store(), commit.namespace as NamespaceId).await;
+        head.is_ok_and(|head| commit.is_missing_from(&head.manifest))
+    };
+    let checks = stream::iter(commits.to_vec()).map(is_missing);
+    checks.buffer_unordered(HEAD_READ_CONCURRENCY).any(std::future::ready).await
 }
 
 pub(crate) fn restore_sequences(ownership: &Ownership, saved: SavedSequences) {

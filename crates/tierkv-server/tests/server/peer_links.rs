@@ -95,9 +95,31 @@ async fn third_node_relays_the_commands_of_a_broken_path() {
     let nodes: [Node; 3] = deployment.start_nodes().await;
     block_connections(&deployment, &nodes[0], &nodes[1]);
     let mut client = nodes[0].connect_to_port(Port::Proxy);
+    count_failed_fetches(&mut client, Duration::from_secs(7)).await;
     assert_eq!(client.call(&format!("SET {} 1", nodes[1].find_owned_key())).await, "+OK");
     assert_eq!(count_failed_fetches(&mut client, Duration::from_secs(30)).await, 0);
     assert!(nodes.iter().all(|node| !node.cluster.get_statistics().is_slow));
+}
+
+#[tokio::test(start_paused = true)]
+async fn end_of_a_fault_of_all_connections_ejects_no_node() {
+    for duration_ms in (500..2500).step_by(100) {
+        let deployment = Deployment::default();
+        let nodes: [Node; 3] = deployment.start_nodes().await;
+        for (left, right) in [(0, 1), (0, 2), (1, 2)] {
+            block_connections(&deployment, &nodes[left], &nodes[right]);
+        }
+        let mut client = nodes[0].connect_to_port(Port::Proxy);
+        let heal_network = async {
+            sleep(Duration::from_millis(duration_ms)).await;
+            deployment.network.heal();
+        };
+        tokio::join!(count_failed_fetches(&mut client, Duration::from_secs(5)), heal_network);
+        assert!(
+            nodes.iter().all(|node| !node.cluster.get_statistics().is_slow),
+            "{duration_ms} ms"
+        );
+    }
 }
 
 /// Known issue: journal/bugs/broken-peer-path-fails-commands.md

@@ -1,6 +1,6 @@
 //! The rollback guard across changes of a node's settings.
 
-use crate::harness::{Cluster, ObjectStore, StoreKind, wait_until};
+use crate::harness::{Cluster, ObjectStore, StoreKind, run_to_error, wait_until};
 
 #[test]
 fn node_refuses_a_backup_that_precedes_its_deletes_through_another_endpoint() {
@@ -23,7 +23,7 @@ fn node_refuses_a_backup_that_precedes_its_deletes_through_another_endpoint() {
 }
 
 #[test]
-fn new_node_whose_directory_has_served_a_test_copy_serves_the_original() {
+fn new_node_whose_directory_has_served_a_test_copy_starts_only_once_that_is_empty() {
     let mut original = Cluster::start(1, 1, "--shutdown-delay=0s");
     original.stop_node(0);
     let store = ObjectStore::start_with_url(StoreKind::StandIn, "s3://bucket/copy");
@@ -40,6 +40,9 @@ fn new_node_whose_directory_has_served_a_test_copy_serves_the_original() {
     original.stop_node(0);
 
     std::mem::swap(&mut spare.store, &mut original.store);
+    let error = run_to_error(&mut spare.create_serve_command(0));
+    assert!(error.contains("if the directory has served a test copy, empty it"), "{error}");
+    spare.remove_cache_directories();
     spare.start_all_nodes();
     let mut client = redis::Client::open(format!("redis://{}", spare.get_address(0))).unwrap();
     assert_eq!(redis::cmd("GET").arg("key").query(&mut client), Ok("value".to_owned()));

@@ -23,6 +23,8 @@ const MIN_FAILED_VOTE_COUNT: usize = 2;
 const VOTE_ATTEMPTS: Attempts = Attempts::new(4, 250);
 /// A voter waits this long for a connection, plus [`ROUND_TRIP_COUNT`] round trips.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(350);
+/// The control gets only its first SYN, so that packet loss everywhere fails it more often than the suspect.
+const CONTROL_TIMEOUT: Duration = Duration::from_millis(90);
 const ROUND_TRIP_COUNT: u32 = 3;
 const ROUND_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -41,36 +43,43 @@ pub(crate) async fn answer_connect_check(context: Arc<HealthContext>, key: NodeK
     if transport.ping(&suspect, transport.get_probe_attempts()).await.is_none() {
         return ConnectVote::Abstained;
     }
-    let duration = CONNECT_TIMEOUT + start_time.elapsed() * ROUND_TRIP_COUNT;
-    let try_connect = |address| async move {
-        let connection = timeout(duration, LinkSupport(membership).connect_stream(address));
-        matches!(connection.await, Ok(Ok(_)))
+    let network_delay = start_time.elapsed() * ROUND_TRIP_COUNT;
+    let try_connect = |address, duration| async move {
+        let connection = LinkSupport(membership).connect_stream(address);
+        matches!(timeout(duration + network_delay, connection).await, Ok(Ok(_)))
     };
-    if try_connect(suspect.peer_address).await {
+    // Both start together, so a fault that ends during the check cannot spare only the control.
+    let (is_suspect_reached, is_control_reached) = tokio::join!(
+        biased;
+        try_connect(suspect.peer_address, CONNECT_TIMEOUT),
+        try_connect(control.peer_address, CONTROL_TIMEOUT),
+    );
+    if is_suspect_reached {
         ConnectVote::Connected
-    } else if try_connect(control.peer_address).await || is_bug_planted("no_control_connection") {
+    } else if is_control_reached || is_bug_planted("no_control_connection") {
         ConnectVote::Failed
     } else {
         ConnectVote::Abstained
     }
 }
 
-/// Returns whether no voter connects to this node, and enough of them connect to another.
+/// Returns whether no voter connects to this node, and most of those that answer connect to another.
 async fn has_failed_vote(context: &HealthContext) -> bool {
     let voters = context.node.sample(context.membership.list_peers(is_healthy), VOTER_COUNT);
     let mut replies = FuturesUnordered::new();
     for voter in &voters {
         replies.push(context.transport.call(voter, Body::CheckConnect(()), VOTE_ATTEMPTS));
     }
-    let mut failed_count = 0;
+    let (mut failed_count, mut vote_count) = (0, 0);
     while let Some(reply) = replies.next().await {
         let Some(Body::ConnectVote(vote)) = reply else { continue };
         if vote == i32::from(ConnectVote::Connected) {
             return false;
         }
+        vote_count += 1;
         failed_count += usize::from(vote == i32::from(ConnectVote::Failed));
     }
-    failed_count >= MIN_FAILED_VOTE_COUNT
+    failed_count >= MIN_FAILED_VOTE_COUNT.max(vote_count / 2 + 1)
 }
 
 /// Starts a vote after each report of a peer link, and repeats it while this node is ejected.
