@@ -3,7 +3,7 @@
 - ID: 0.3/N42, 0.3/failover-check-3
 - State: partly fixed
 - Found by: a review of the manual and the journal
-- Test: `third_node_relays_the_commands_of_a_broken_path` and the expected failure `known_bug_third_node_relays_a_path_that_loses_only_data` in `crates/tierkv-server/tests/server/peer_links.rs`; `tests/known_bugs/test_failovers.py`
+- Test: `third_node_relays_the_commands_of_a_broken_path` and the expected failures `known_bug_third_node_relays_a_path_that_loses_only_data` and `known_bug_busy_link_leaves_its_relay_once_the_path_works` in `crates/tierkv-server/tests/server/peer_links.rs`; `tests/known_bugs/test_failovers.py`
 
 ## Symptom
 

@@ -82,22 +82,20 @@ struct Revocation {
     has_running_process: bool,
 }
 
-/// A named and a registered process ID, and when they were first seen together.
-type Observation = ([u64; 2], Instant);
+/// A node, its named and its registered process ID, and whether the named one has exited.
+type Observation = (NodeKey, [u64; 2], bool);
 
-/// For each node, when this process first saw that one of its processes had stopped or replaced another.
+/// When this process first saw that a named process had stopped, or was replaced by another.
 #[derive(Default)]
-pub(crate) struct Supersessions(Mutex<BTreeMap<(NodeKey, bool), Observation>>);
+pub(crate) struct Supersessions(Mutex<BTreeMap<Observation, Instant>>);
 
 impl Supersessions {
     /// Returns the time since the first call with these arguments, so that all namespaces share one wait.
     fn measure_age(&self, key: NodeKey, process_ids: [u64; 2], has_exited: bool) -> Duration {
         let mut entries = self.0.lock();
-        let entry = entries.entry((key, has_exited)).or_insert((process_ids, Instant::now()));
-        if entry.0 != process_ids {
-            *entry = (process_ids, Instant::now());
-        }
-        entry.1.elapsed()
+        // This keeps only the entries of each node's registered process.
+        entries.retain(|(node, ids, _), _| *node != key || ids[1] == process_ids[1]);
+        entries.entry((key, process_ids, has_exited)).or_insert_with(Instant::now).elapsed()
     }
 }
 
@@ -359,4 +357,22 @@ async fn request_report(
     ownership.witness_table.raise_clock(namespace, report.clock_ms);
     ownership.observe_report(namespace, &report);
     Some(report)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn each_former_process_keeps_its_age_until_another_one_registers() {
+        let supersessions = Supersessions::default();
+        for expected_seconds in 0..3 {
+            for named_id in [1, 2] {
+                let age = supersessions.measure_age(7, [named_id, 3], false);
+                assert_eq!(age.as_secs(), expected_seconds);
+            }
+            sleep(Duration::from_secs(1)).await;
+        }
+        assert_eq!(supersessions.measure_age(7, [1, 4], false), Duration::ZERO);
+    }
 }

@@ -124,6 +124,22 @@ async fn end_of_a_fault_of_all_connections_ejects_no_node() {
 
 /// Known issue: journal/bugs/broken-peer-path-fails-commands.md
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "the link still uses its relay")]
+async fn known_bug_busy_link_leaves_its_relay_once_the_path_works() {
+    let deployment = Deployment::default();
+    let nodes: [Node; 3] = deployment.start_nodes().await;
+    block_connections(&deployment, &nodes[0], &nodes[1]);
+    let mut client = nodes[0].connect_to_port(Port::Proxy);
+    count_failed_fetches(&mut client, Duration::from_secs(10)).await;
+    deployment.network.heal();
+    count_failed_fetches(&mut client, Duration::from_secs(30)).await;
+    block_connections(&deployment, &nodes[0], &nodes[2]);
+    let reply = client.call(&format!("SET {} 1", nodes[1].find_owned_key())).await;
+    assert_eq!(reply, "+OK", "the link still uses its relay");
+}
+
+/// Known issue: journal/bugs/broken-peer-path-fails-commands.md
+#[tokio::test(start_paused = true)]
 #[should_panic(expected = "the path is not relayed")]
 async fn known_bug_third_node_relays_a_path_that_loses_only_data() {
     let deployment = Deployment::default();
