@@ -4,75 +4,50 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 
 | State | ID | Bug |
 |---|---|---|
-| open | 0.3/assumptions-2 | [Lua's string hash collides for long strings that differ in few bytes](lua-string-hash-collides.md) |
-| open | 0.3/backup-check-1 | [A copy with the address of the source writes the original's journal](copy-at-equal-address-writes-journal.md) |
-| open | 0.3/backup-check-3 | [A node that cannot reach the recorded endpoint of the source fails every delete](unreachable-source-endpoint-fails-deletes.md) |
-| open | 0.3/backup-check-5 | [A pass fails on a crashed cluster whose record has changed](crashed-cluster-is-not-copied-after-configure.md) |
-| open | 0.3/backup-check-6 | [A late upload to the backup revives a flushed script](late-script-upload-survives-flush.md) |
-| open | 0.3/backup-check-7 | [A backup that was forgotten while unreachable can be promoted without the later deletes](forgotten-backup-can-be-promoted.md) |
-| open | 0.3/clients-5 | [After a change of its user's prefixes, the replay of a script fails for good](script-replay-fails-after-prefix-change.md) |
-| open | 0.3/cluster-1, 0.3/cluster-2 | [A node that starts first serves a restored bucket, although others remember a later state](first-node-serves-restored-bucket.md) |
-| open | 0.3/cluster-13, 0.3/cluster-14 | [No failover happens if most storage nodes lose the store](majority-without-store-never-fails-over.md) |
-| open | 0.3/cluster-15 | [With `presume_exit`, a rebooted witness does not end a block](rebooted-witness-does-not-end-block.md) |
-| open | 0.3/connectors-14 | [Clients can take every file descriptor of a node](clients-take-all-descriptors.md) |
-| open | 0.3/connectors-3 | [A transaction commits without its `WATCH`, although a running node saw the connection close](seen-lost-watch-commits.md) |
-| open | 0.3/connectors-4 | [`execute_batch` applies every write again if its repeat has another order](reordered-batch-applies-twice.md) |
-| open | 0.3/core-2 | [After an overwritten activation, the new owner can keep returning a deleted key](overwritten-activation-leaves-owner-unrevoked.md) |
-| open | 0.3/final-check-1 | [On a busy node, a write that waited for the rate limit replaces a later write](rate-limited-write-replaces-later-write.md) |
-| open | 0.3/final-check-2 | [A rate-limited pipeline fails beside deletes of other keys](unrelated-deletes-fail-rate-limited-pipeline.md) |
-| open | 0.3/final-check-3 | [A script in a transaction is charged the CPU time of the plain commands before it](script-is-charged-for-plain-commands.md) |
-| open | 0.3/final-check-4 | [A contended stream that mixes reads and writes fails entirely](contended-stream-with-reads-fails.md) |
-| open | 0.3/final-check-5 | [The graceful stop of another node fails a rate-limited pipeline](graceful-stop-fails-rate-limited-pipeline.md) |
-| open | 0.3/final-check-6 | [A node that is cut off with an entry-only node advises `node forget` for healthy owners](isolated-node-advises-forget-of-healthy-owners.md) |
-| open | 0.3/history-10, 0.3/history-14 | [A node without TCP to its peers fails over late, and a second one much later](slow-failover-without-peer-tcp.md) |
-| open | 0.3/history-7, 0.3/history-8, 0.3/history-9 | [In an outage, read-only scripts fail on cached keys, and delay other reads](scripts-delay-reads-in-outage.md) |
+| open | 0.3/cache-check-5, 0.3/cache-check-6 | [A read waits for the cold script before it, so pipelines of such pairs are late or fail](reads-wait-for-cold-scripts.md) |
+| open | 0.3/core2-4 | [On a slow peer link, the reply to a forwarded write has no time limit](slow-link-delays-forwarded-write.md) |
 | open | 0.3/leads-14 | [The deletes of an epoch's last journal object return if the backup loses it](last-journal-object-is-lost-unnoticed.md) |
-| open | 0.3/limits-check-6 | [`ZSCAN` does not end while its sorted set keeps being replaced](zscan-restarts-without-end.md) |
-| open | 0.3/N18 | [While an erase prefix is added, a `DEL` erases without `allow_erase`](delete-erases-while-prefix-is-added.md) |
+| open | 0.3/migrate-interrupt | [`migrate` fails if it is suspended while it waits for its source](paused-migration-fails.md) |
 | open | 0.3/N3 | [An undeclared client loses its `WATCH` in a reconnect that no running node has seen](unseen-reconnect-loses-watch.md) |
-| open | 0.3/N42 | [One broken path between two nodes fails its commands for as long as it lasts](broken-peer-path-fails-commands.md) |
+| open | 0.3/N30 | [In an outage, a write to an owner that fails closes its connection](lost-write-in-outage-closes-connection.md) |
+| open | 0.3/N39, 0.3/N44 | [`restore` exits 1 for keys that it cannot prove restored, and other limits of the tools](restore-reports-conservatively.md) |
 | open | 0.3/N5 | [A declared client's committed transaction can end with `NOWATCH`](resent-exec-gets-nowatch.md) |
-| open | 0.3/operator-11 | [`tierkv configure` of 0.2.0 removes a stored `erase_block`](old-configure-removes-erase-block.md) |
-| open | 0.3/operator-6 | [A node of 0.2.0 that starts during `tierkv upgrade` joins, and blocks failovers](old-node-joins-during-upgrade.md) |
+| open | 0.3/N54 | [A long pipeline of reads fails if each load takes 600 ms](slow-loads-fail-long-pipeline.md) |
 | open | 0.3/operator-7 | [A key that is erased in format 1 takes writes after `tierkv upgrade`](erasure-in-format-1-gets-no-block.md) |
-| open | 0.3/outside-5 | [A transaction or script that succeeded is refused when it is repeated](unchanged-writes-exceed-work-limit.md) |
-| open | 0.3/replicas-2 | [Some namespaces of a lost zone have no usable replica](lost-zone-has-no-usable-replicas.md) |
-| open | 0.3/replicas-3 | [One pause during an outage discards replicas until the outage ends](pause-in-outage-discards-replicas.md) |
-| open | 0.3/replicas-5 | [Replicas take more than 8% of `memory_limit`](replicas-exceed-memory-share.md) |
-| open | 0.3/restore-check-6 | [After a repair has dropped an `ERASE`, the role `write` passes its block with `IMPORT`](writer-imports-past-lost-erasure.md) |
-| open | 0.3/serving-check-1, 0.3/serving-check-2, 0.3/serving-check-3 | [A contended backlog is very slow, and its writes to deleted keys can fail](contended-backlog-is-slow-or-refused.md) |
-| open | 0.3/serving-check-5 | [Behind a proxy, an abandoned backlog that has been contended replaces later writes](contended-backlog-replaces-later-write.md) |
-| open | 0.3/storage-1 | [A small SSD cache briefly exceeds `disk_cache`](ssd-cache-exceeds-its-size.md) |
-| open | 0.3/stress-9 | [Small open transactions have no total limit](open-transactions-exceed-memory-limit.md) |
-| open | 0.3/tools-check-2 | [A large promotion fails after sealing if the tool's clock is wrong](large-promotion-fails-with-wrong-clock.md) |
-| open | 0.3/upgrade-check-1 | [A promotion loses the ledger floor of a migration that started on 0.3.0 nodes](promotion-loses-floor-of-older-migration.md) |
-| open | 0.3/upgrade-check-3 | [A refusal of `upgrade` omits that its remedy needs all nodes stopped](upgrade-refusal-omits-downtime.md) |
-| open | 0.3/values-6, 0.3/values-7, 0.3/outside-4 | [A script fails with 40 undeclared keys, or with one random one](script-fails-with-few-undeclared-keys.md) |
-| open | 0.3/values-9 | [The Lua heaps of many threads take a node beyond `memory_limit`](lua-heaps-exceed-memory-limit.md) |
-| open | fleet-1 | [A slow node's namespaces move while their queues drain](slow-node-moves-during-drain.md) |
-| open | fleet-2 | [A small RAM cache evicts a few hot rows beside a backfill](hot-rows-evicted-before-outage.md) |
+| open | 0.3/other-proxy-backlog | [Behind a proxy with large buffers, an abandoned backlog can undo later writes](backlog-behind-other-proxy.md) |
+| open | 0.3/rate-limit-refusal | [A rate limit refuses commands that would wait over 4.5 s](rate-limit-refuses-many-connections.md) |
+| open | 0.3/slow-backlog | [A slow backlog that is contended for long gets errors](slow-contended-backlog-exhausts-buffers.md) |
+| open | 0.3/tools2-3 | [A promotion can keep one row of a transaction, and lose the others](promotion-splits-transaction.md) |
+| open | 0.3/tools2-5 | [A restore that is killed after its snapshot's expiry stays half applied](killed-restore-outlives-snapshot.md) |
+| open | 0.3/warm-up-1 | [A planned move can miss hot rows that were written at the very start of an epoch](planned-move-misses-early-rows.md) |
 | open | K18 | [A node that lacks CPU time fails pipelined writes instead of slowing them](writes-fail-without-cpu-time.md) |
 | open | K20 | [A rolling restart and growth fail a few writes](planned-moves-fail-writes.md) |
 | open | K7b | [In an outage, cached reads end if an owner and its witnesses are all paused for 3 s](pause-in-outage-ends-cached-reads.md) |
-| open | outage-memory | [A node's memory grows a little after its write queue is full](memory-grows-late-in-outage.md) |
 | open | q-tools-3 | [A CSV file with a permutation of its header as a row could not be imported](import-refuses-permutation-of-header.md) |
 | open | q-tools-6 | [Nodes of `6855737` that stop in an outage, and return upgraded, make erasure wait for an operator](upgrade-after-outage-delays-erasure.md) |
 | open | simulation-1599 | [Lost segments in dozens of runs stop the writes of their namespace](many-damaged-runs-stop-writes.md) |
 | open | test-core-8 | [An outage during the commit of a bulk import ends the reads of rows that only RAM cached](outage-during-ingest-commit.md) |
 | open | tiers-5 | [On a cold node, one lost small segment makes most of its namespace `CORRUPT`](lost-segment-hides-older-keys.md) |
 | open | x-clients-2 | [A rolling restart fails concurrent calls of a node-redis cluster client](node-redis-reload-fails-commands.md) |
-| partly fixed | 0.3/clients-11 | [The Python package stopped hedging after a balancer had sent 12 connections to one node](hedging-stops-after-leastconn.md) |
-| partly fixed | 0.3/clients-16 | [A failed `WATCH` gives a later, unrelated transaction `CROSSSLOT`](failed-watch-fails-later-transaction.md) |
-| partly fixed | 0.3/clients-3 | [`ONCE` in a transaction shifts the replies of redis-py and GLIDE](once-shifts-transaction-replies.md) |
+| partly fixed | 0.3/backup-check-1 | [A copy with the address of the source writes the original's journal](copy-at-equal-address-writes-journal.md) |
+| partly fixed | 0.3/backup-check-3 | [A node that cannot reach the recorded endpoint of the source fails every delete](unreachable-source-endpoint-fails-deletes.md) |
+| partly fixed | 0.3/backup-check-6 | [A late upload to the backup revives a flushed script](late-script-upload-survives-flush.md) |
+| partly fixed | 0.3/backup-check-7 | [A backup that was forgotten while unreachable can be promoted without the later deletes](forgotten-backup-can-be-promoted.md) |
+| partly fixed | 0.3/clients-3, 0.3/limits-check-4 | [`ONCE` in a transaction shifts the replies of redis-py, node-redis and GLIDE](once-shifts-transaction-replies.md) |
+| partly fixed | 0.3/clients2-4 | [After ioredis's `disconnect()`, its backlog replaces later writes](half-closed-backlog-replaces-later-write.md) |
+| partly fixed | 0.3/cluster-15, 0.3/N27 | [With `presume_exit`, a rebooted witness does not end a block promptly](rebooted-witness-does-not-end-block.md) |
 | partly fixed | 0.3/connectors-2, 0.3/core-check-3 | [A pooled connection was refused for only one caller's lost watch](pooled-connection-passes-lost-watch.md) |
-| partly fixed | 0.3/history-1, 0.3/history-2 | [An abandoned long pipeline restores deleted keys](abandoned-backlog.md) |
+| partly fixed | 0.3/gate-check-1 | [Concurrent pipelines of the same keys expire on a busy node](concurrent-backlogs-expire.md) |
 | partly fixed | 0.3/history-4, 0.3/clients-13 | [After a pause of the load balancer, an abandoned write replaces a later one](paused-balancer-replaces-later-write.md) |
 | partly fixed | 0.3/leads-17 | [The import of an export removed the only copy of a moved member](import-removes-moved-member.md) |
-| partly fixed | 0.3/leads-4 | [`import --undo-flushall` undid a drop that followed its start](import-undoes-later-drop.md) |
-| partly fixed | 0.3/outside-2, 0.3/core-check-1 | [The retry of a deleting script was acknowledged although the backup lacked the delete](retried-script-delete-skips-journal.md) |
+| partly fixed | 0.3/N18 | [While an erase prefix is added, a `DEL` erases without `allow_erase`](delete-erases-while-prefix-is-added.md) |
+| partly fixed | 0.3/N42 | [One broken path between two nodes failed its commands for as long as it lasted](broken-peer-path-fails-commands.md) |
+| partly fixed | 0.3/replicas-2 | [Some namespaces of a lost zone have no usable replica](lost-zone-has-no-usable-replicas.md) |
+| partly fixed | 0.3/replicas-5 | [Replicas took more than 8% of `memory_limit`](replicas-exceed-memory-share.md) |
+| partly fixed | 0.3/storage-1 | [A small SSD cache briefly exceeds `disk_cache`](ssd-cache-exceeds-its-size.md) |
 | partly fixed | 0.3/tools-5 | [A joined CSV file stored values in the wrong fields](import-misses-renamed-header.md) |
-| partly fixed | 0.3/tools-7 | [Erasures that a repair dropped before `upgrade` got no block](repair-before-upgrade-loses-blocks.md) |
-| partly fixed | cluster-7 | [Nodes that were cut off took namespaces from healthy ones](cut-off-nodes-take-namespaces.md) |
+| partly fixed | 0.3/values-6, 0.3/values-7, 0.3/outside-4 | [A script failed with 40 undeclared keys, or with one random one](script-fails-with-few-undeclared-keys.md) |
+| partly fixed | cluster-7, 0.3/N36 | [Nodes that were cut off took namespaces from healthy ones](cut-off-nodes-take-namespaces.md) |
 | partly fixed | K11 | [Real damage keeps the damage from wrong 404s from being withdrawn](real-damage-blocks-withdrawal.md) |
 | partly fixed | K13 | [Writes timed out for minutes after an outage that filled the queues](writes-time-out-after-outage.md) |
 | partly fixed | K14 | [Writes kept failing on an HTTP store that accepts connections slowly](slow-accepts-stop-writes.md) |
@@ -81,21 +56,26 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | partly fixed | K2, f-server-1, f-server-2, f-server-3, f-server-4 | [An abandoned write can restore a deleted key or replace a later write if its close is hidden](abandoned-write-with-hidden-close.md) |
 | partly fixed | K21 | [A cluster of 1,000 nodes never became stable](thousand-nodes-are-unstable.md) |
 | partly fixed | K26 | [Password guesses were not limited across connections, and the default ledger key is in the bucket](unlimited-guesses-of-passwords-and-deleted-keys.md) |
+| partly fixed | N17 | [A user with the role `read` blocked an event loop for up to 0.5 s with each script](read-only-script-blocks-event-loop.md) |
+| partly fixed | N8 | [The import of the cluster's own export restored trimmed and expired data](import-restores-trimmed-and-expired-data.md) |
 | partly fixed | operator-8, tiers-2 | [A restore test with a node's usual cache directory later blocked the live cluster](rollback-guard-shared-with-copy.md) |
-| partly fixed | slow-prefix | [Slow log uploads of some namespaces fail writes to the node's other namespaces](slow-namespace-delays-stream.md) |
 | partly fixed | t-clients-5, g-server-2, g-server-3 | [The health check of redis-py lost its `WATCH`](health-check-loses-watch.md) |
 | partly fixed | test-cluster-4 | [A restart with wiped disks on the same machines needed an operator](proof-of-exit-is-lost.md) |
 | partly fixed | test-scan-4 | [redis-py 7 lost its `WATCH` in a graceful stop if the application repeated a refused read](repeated-read-loses-watch.md) |
+| no fix exists | 0.3/clients2-3 | [A timed-out pipeline of `redis.asyncio` keeps running, and restores deleted keys](asyncio-pipeline-outlasts-timeout.md) |
+| no fix exists | 0.3/N37, 0.3/N58 | [On the shard port, a restart of the entry node fails calls of some libraries](entry-restart-fails-calls.md) |
+| no fix exists | 0.3/N41 | [An outage ends cached reads after two hours, fails reads of renewed keys, and keeps nodes from starting](outage-limits-cached-reads.md) |
+| no fix exists | 0.3/N9 | [`migrate` counts a collection that a trim empties as a deleted key](migration-counts-emptied-collection-as-deleted.md) |
 | no fix exists | commit-7 | [On MinIO, a death during a manifest upload delays failover by 30 s](minio-locks-manifest-during-upload.md) |
 | no fix exists | ioredis-order-1 | [After a crash, the cluster client of ioredis reorders concurrent calls](ioredis-reorders-calls.md) |
 | no fix exists | K10 | [A stock client resends a write whose reply was lost, and it applies twice](clients-resend-writes.md) |
 | no fix exists | K10 | [The cluster client of node-redis sends a `DEL` after a later concurrent `GET`](node-redis-reorders-calls.md) |
 | no fix exists | t-clients-9 | [The asyncio cluster client of redis-py 7 repeats answered writes](asyncio-cluster-repeats-writes.md) |
-| fixed |  | [Damage to both records of an `ERASE` refuses writes, and its repair ends the block](damaged-erase-index-refuses-writes.md) |
-| fixed |  | [Forwarded commands take a node over `client_buffer_limit`](forwarded-commands-exceed-client-buffers.md) |
-| fixed |  | [With `extra_cache_dirs`, the cache can take every file descriptor](extra-cache-directories-use-all-descriptors.md) |
 | fixed |  | [`configure` does not wait for the first node of a stopped cluster](configure-races-first-start.md) |
-| fixed | 0.3/request-path-3 | [Forwarded writes take their owner over `client_buffer_limit`](forwarded-writes-exceed-client-buffers.md) |
+| fixed |  | [Damage to both records of an `ERASE` refuses writes, and its repair ends the block](damaged-erase-index-refuses-writes.md) |
+| fixed |  | [With `extra_cache_dirs`, the cache can take every file descriptor](extra-cache-directories-use-all-descriptors.md) |
+| fixed |  | [Forwarded commands take a node over `client_buffer_limit`](forwarded-commands-exceed-client-buffers.md) |
+| fixed | 0.3/assumptions-2 | [Lua's string hash collided for long strings that differ in few bytes](lua-string-hash-collides.md) |
 | fixed | 0.3/assumptions-3, 0.3/assumptions-4 | [`backup --forget` took an error or delete markers for destruction](forget-takes-error-for-destruction.md) |
 | fixed | 0.3/assumptions-5 | [A lifecycle rule that was added to the backup's bucket was never noticed](backup-lifecycle-rule-is-unnoticed.md) |
 | fixed | 0.3/assumptions-6 | [`--to-region` and `--output-region` silently turned off `kms_key_id`](second-bucket-drops-kms-key.md) |
@@ -113,17 +93,26 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | 0.3/backup-7 | [A cutover lost the last commit behind a torn head](cutover-omits-following-logs.md) |
 | fixed | 0.3/backup-8, 0.3/leads-3, 0.3/leads-16 | [Tools took a 404 of a registration for a stopped node](missing-registration-counts-as-stopped.md) |
 | fixed | 0.3/backup-9, 0.3/backup-12, 0.3/backup-13 | [A late PUT stored erased bytes in the backup after `complete`](late-upload-to-backup-outlasts-receipt.md) |
+| fixed | 0.3/backup-check-5 | [A pass fails on a crashed cluster whose record has changed](crashed-cluster-is-not-copied-after-configure.md) |
 | fixed | 0.3/clients-10 | [With TLS, fetches with a timeout of 25 ms took 1.6 s](tls-context-delays-fetch.md) |
+| fixed | 0.3/clients-11 | [The Python package stopped hedging after a balancer had sent 12 connections to one node](hedging-stops-after-leastconn.md) |
 | fixed | 0.3/clients-14 | [Behind the shipped haproxy, busy clients hung after their node's machine was lost](haproxy-keeps-connections-of-lost-node.md) |
 | fixed | 0.3/clients-15 | [`execute_batch` reported "already ran" although one write never did](batch-reports-used-id.md) |
+| fixed | 0.3/clients-16, 0.3/limits-check-5 | [A failed `WATCH` gives a later, unrelated transaction `CROSSSLOT`](failed-watch-fails-later-transaction.md) |
 | fixed | 0.3/clients-17 | [The Python package took a repeat's `NOSCRIPT` as final, so a script ran twice](noscript-on-repeat-is-final.md) |
 | fixed | 0.3/clients-2, 0.3/assumptions-1 | [The shipped haproxy settings cut a healthy backfill, which then applied twice](haproxy-cuts-healthy-backfill.md) |
+| fixed | 0.3/clients-5 | [After a change of its user's prefixes, the replay of a script failed for good](script-replay-fails-after-prefix-change.md) |
 | fixed | 0.3/clients-6, 0.3/connectors-5 | [The repeat of a transaction hid its failed script behind `APPLIED`](repeat-hides-failed-script.md) |
 | fixed | 0.3/clients-7 | [A Python writer let a `DEL` pass an earlier script, and skipped a refused script](writer-trusts-script-keys.md) |
 | fixed | 0.3/clients-8 | [The Python package kept writing to an isolated node](writes-stay-on-isolated-node.md) |
 | fixed | 0.3/clients-9, 0.3/stress-14, 0.3/stress-15 | [A rate limit makes writes apply several times, refuses others, and delays replies by 16 s](rate-limit-delays-replies.md) |
+| fixed | 0.3/clients2-1 | [The application's own repeat took `NOSCRIPT` as final, so a script ran twice](own-request-id-counts-as-first-attempt.md) |
+| fixed | 0.3/clients2-2 | [A user without the read right read strings through `SETRANGE` and `PFADD`](write-only-user-reads-through-hyperloglog.md) |
+| fixed | 0.3/clients2-5 | [redis-py reports a lost reply as `WatchError`, so the manual's recipe applied a transaction twice](watch-error-hides-lost-reply.md) |
+| fixed | 0.3/cluster-1, 0.3/cluster-2, 0.3/guard-check-1, 0.3/guard-check-2 | [A node that started first served a restored bucket, although others remembered a later state](first-node-serves-restored-bucket.md) |
 | fixed | 0.3/cluster-10 | [In a clock dispute, `TTL` stood still in scripts, transactions and pipelines](ttl-stands-still-in-dispute.md) |
 | fixed | 0.3/cluster-11, 0.3/cluster-12 | [Dead entry-only nodes prevented or delayed a failover](dead-entry-nodes-prevent-failover.md) |
+| fixed | 0.3/cluster-13, 0.3/cluster-14 | [No failover happened if most storage nodes lost the store](majority-without-store-never-fails-over.md) |
 | fixed | 0.3/cluster-16 | [Nodes with equal direct addresses were ready, but could not forward](equal-direct-addresses-stop-forwarding.md) |
 | fixed | 0.3/cluster-17, 0.3/cluster-18 | [A tool for a copy of the bucket deleted the keys of the original](tool-on-copy-changes-original.md) |
 | fixed | 0.3/cluster-19 | [Beside a slow store, a starting node accepted a fast clock](slow-store-admits-fast-clock.md) |
@@ -140,44 +129,76 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | 0.3/connectors-11 | [The `ONCE` examples never resolved the repeat of a pop](once-examples-never-resolve-pop.md) |
 | fixed | 0.3/connectors-12 | [After a fork, `fetch` returned the value of another key](forked-client-mixes-replies.md) |
 | fixed | 0.3/connectors-13 | [A graceful stop closes a connection inside a transaction](drain-interrupts-transaction.md) |
+| fixed | 0.3/connectors-14 | [Clients can take every file descriptor of a node](clients-take-all-descriptors.md) |
+| fixed | 0.3/connectors-3 | [A transaction commits without its `WATCH`, although a running node saw the connection close](seen-lost-watch-commits.md) |
+| fixed | 0.3/connectors-4 | [`execute_batch` applied every write again if its repeat had another order](reordered-batch-applies-twice.md) |
 | fixed | 0.3/connectors-6 | [Passes and `promote` reported every write after the backup had lost its tables](backup-misses-its-lost-tables.md) |
 | fixed | 0.3/connectors-7 | [With TLS, closing a writer raised after a successful `flush`](tls-shutdown-fails-flushed-writer.md) |
 | fixed | 0.3/connectors-8 | [A client of database 1 read and replaced the keys of database 0](refused-select-reaches-database-0.md) |
 | fixed | 0.3/core-1 | [After an overwritten head, a former owner kept returning a deleted key](lost-witness-change-leaves-owner-unrevoked.md) |
+| fixed | 0.3/core-2 | [After an overwritten activation, the new owner kept returning a deleted key](overwritten-activation-leaves-owner-unrevoked.md) |
 | fixed | 0.3/core-check-5 | [A node that started behind a broken link could not route to that peer](restart-behind-broken-link-finds-no-owner.md) |
+| fixed | 0.3/core2-1, 0.3/N49 | [Running owners committed on an old copy of the bucket, and then refused the current one](owner-commits-on-old-stream-copy.md) |
+| fixed | 0.3/core2-2 | [`node forget` skipped its wait if the manifests were unreadable](forget-skips-unreadable-heads.md) |
+| fixed | 0.3/core2-3 | [`node forget` overlooked a term's replica, which then returned a deleted key](forget-overlooks-replica.md) |
+| fixed | 0.3/core2-5 | [A paused `node forget` forgot a later process, which then returned a deleted key](paused-forget-replaces-later-registration.md) |
+| fixed | 0.3/core2-6 | [A jump of the monotonic clock, or a wrong 404, completed a receipt before a late upload](monotonic-jump-completes-receipt.md) |
+| fixed | 0.3/final-check-1 | [On a busy node, a write that waited for the rate limit replaces a later write](rate-limited-write-replaces-later-write.md) |
+| fixed | 0.3/final-check-2 | [A rate-limited pipeline fails beside deletes of other keys](unrelated-deletes-fail-rate-limited-pipeline.md) |
+| fixed | 0.3/final-check-3 | [A script in a transaction was charged the CPU time of the plain commands before it](script-is-charged-for-plain-commands.md) |
+| fixed | 0.3/final-check-4 | [A contended stream that mixes reads and writes fails entirely](contended-stream-with-reads-fails.md) |
+| fixed | 0.3/final-check-5 | [The graceful stop of another node fails a rate-limited pipeline](graceful-stop-fails-rate-limited-pipeline.md) |
+| fixed | 0.3/final-check-6 | [A node that was cut off with an entry-only node advised `node forget` for healthy owners](isolated-node-advises-forget-of-healthy-owners.md) |
 | fixed | 0.3/flaky-test | [A busy connection took several turns before its thread polled the sockets](woken-connection-skips-socket-poll.md) |
 | fixed | 0.3/heads-1 | [A damaged head and one torn upload lost a namespace whose owner kept running](damaged-head-and-torn-swap.md) |
 | fixed | 0.3/heads-2 | [The rollback guard accepted a copy from before a drop or a restore](guard-accepts-copy-from-before-drop.md) |
 | fixed | 0.3/heads-3 | [While it refused an old copy, the cluster deleted the logs of acknowledged writes](refused-copy-deletes-stream-logs.md) |
 | fixed | 0.3/heads-4 | [A flipped bit in the head and one lost acknowledgement stopped writes for good](damaged-head-and-lost-acknowledgement.md) |
 | fixed | 0.3/heads-5 | [After lost heads, a deleted snapshot returned, and its restore undid trims](deleted-snapshot-returns.md) |
+| fixed | 0.3/history-1, 0.3/history-2 | [An abandoned long pipeline restores deleted keys](abandoned-backlog.md) |
+| fixed | 0.3/history-10, 0.3/history-14 | [A node without TCP to its peers failed over late, and a second one much later](slow-failover-without-peer-tcp.md) |
 | fixed | 0.3/history-11 | [A healthy node closes busy connections after another node's restart](rebalancing-closes-busy-connections.md) |
 | fixed | 0.3/history-3, 0.3/history-12, 0.3/stress-3 | [Abandoned writes are not ordered against the undeclared keys of a script](abandoned-write-and-undeclared-key.md) |
 | fixed | 0.3/history-5, 0.3/stress-4 | [An abandoned write undoes a move, an empty store or a past expiry](removals-without-hold.md) |
+| fixed | 0.3/history-7, 0.3/history-8, 0.3/history-9 | [In an outage, read-only scripts failed on cached keys, and delayed other reads](scripts-delay-reads-in-outage.md) |
 | fixed | 0.3/leads-1, 0.3/leads-8, 0.3/backup-11 | [The backup of a moved cluster named the former bucket](moved-cluster-keeps-former-backup-source.md) |
 | fixed | 0.3/leads-11 | [`RENAME k k` and `SMOVE k k member` did not count as writes during an import](move-to-same-key-is-no-write.md) |
 | fixed | 0.3/leads-12 | [A promotion lost a migration's ledger floor](promotion-loses-migration-floor.md) |
 | fixed | 0.3/leads-13 | [Two overlapping exports both exited 0, and their result could not be imported](overlapping-exports-replace-files.md) |
 | fixed | 0.3/leads-14 | [The deletes of a lost journal object returned without an error](lost-journal-object-is-undetected.md) |
 | fixed | 0.3/leads-15 | [After `backup --to-endpoint`, deletes still went to the former server](deletes-go-to-former-backup-server.md) |
+| fixed | 0.3/leads-4 | [`import --undo-flushall` undid a drop that followed its start](import-undoes-later-drop.md) |
 | fixed | 0.3/leads-5 | [A restore deleted a rewritten key whose TTL in the snapshot had elapsed](restore-removes-rewritten-key.md) |
 | fixed | 0.3/leads-6 | [A restore brought back a list element that was changed by `LSET` and then removed](restore-returns-element-removed-by-index.md) |
 | fixed | 0.3/leads-7 | [An import removed members and fields that both its source and the cluster had](import-removes-rewritten-members.md) |
+| fixed | 0.3/limits-check-6 | [`ZSCAN` did not end while its sorted set kept being replaced](zscan-restarts-without-end.md) |
+| fixed | 0.3/lost-heads-model-1 | [A former owner could acknowledge a write after a claim and its activation were both lost](void-swaps-confirm-former-owner.md) |
+| fixed | 0.3/memory-threads | [On a busy machine with many cores, a node exceeded a small `memory_limit`](threads-exceed-small-memory-limit.md) |
+| fixed | 0.3/N23 | [Long pipelines took a node to 1.5 times `client_buffer_limit`](pipelines-exceed-client-buffers.md) |
+| fixed | 0.3/N25 | [While the backup was down, its journal was outside the memory budget](journal-outside-memory-budget.md) |
+| fixed | 0.3/N28 | [In a cold start, reads on the endpoint took over 2 s](cold-reads-exceed-two-seconds.md) |
+| fixed | 0.3/N55, 0.3/N64 | [In an outage, the endpoint refused most of a large pipeline although the write queue had room](endpoint-writes-expire-in-outage.md) |
 | fixed | 0.3/operator-1 | [`tierkv erase` exited 0 and left keys readable](erase-skips-key-with-unreadable-entry.md) |
 | fixed | 0.3/operator-10 | [Before `upgrade`, one node's `erase_block` lowered the cluster's](node-lowers-erase-block-before-upgrade.md) |
+| fixed | 0.3/operator-11 | [`tierkv configure` of 0.2.0 removes a stored `erase_block`](old-configure-removes-erase-block.md) |
 | fixed | 0.3/operator-12 | [`verify` succeeded beside a corrupt script](verify-omits-scripts.md) |
 | fixed | 0.3/operator-13 | [A documented number of keys exceeded an undocumented limit of `tierkv erase`](erase-refuses-large-key-list.md) |
 | fixed | 0.3/operator-2 | [A receipt was `complete` after a repair had dropped a later delete](receipt-completes-after-dropped-delete.md) |
 | fixed | 0.3/operator-3, 0.3/leads-2, 0.3/tools-2 | [Erasures after `ledger-key` lost their blocks](erasures-after-ledger-key-lose-blocks.md) |
 | fixed | 0.3/operator-4 | [`upgrade` beside damage stopped blind writes](upgrade-beside-damage-stops-writes.md) |
 | fixed | 0.3/operator-5 | [`repair` dropped a write whose log was intact, and `verify` named the wrong object](repair-drops-restored-source-log.md) |
+| fixed | 0.3/operator-6 | [A node of 0.2.0 that started during `tierkv upgrade` joined, and blocked failovers](old-node-joins-during-upgrade.md) |
 | fixed | 0.3/operator-8 | [`node forget --former-caches` succeeded before the replacement had registered](former-caches-forgotten-too-early.md) |
 | fixed | 0.3/operator-9 | [`repair --accept-rollback` named no time](accepted-rollback-names-no-time.md) |
+| fixed | 0.3/outside-2, 0.3/core-check-1 | [The retry of a deleting script was acknowledged although the backup lacked the delete](retried-script-delete-skips-journal.md) |
 | fixed | 0.3/outside-3 | [`ZSCAN` omitted members if the key was replaced during the scan](zscan-omits-members-after-rename.md) |
+| fixed | 0.3/outside-5 | [A transaction or script that succeeded was refused when it was repeated](unchanged-writes-exceed-work-limit.md) |
 | fixed | 0.3/outside-6 | [An import stored a key with invisible padding, where `ERASE` missed it](import-stores-padded-key.md) |
 | fixed | 0.3/outside-7 | [A restore put back a popped element after the push of an equal one](restore-returns-popped-element.md) |
 | fixed | 0.3/outside-8 | [`migrate` failed without a cause if its URL had `protocol=3`](migration-fails-with-resp3-url.md) |
 | fixed | 0.3/replicas-1 | [Hedged reads took a replica to five times its `memory_limit`](hedged-replies-exceed-memory.md) |
+| fixed | 0.3/replicas-3 | [One pause during an outage discarded replicas until the outage ended](pause-in-outage-discards-replicas.md) |
+| fixed | 0.3/request-path-3 | [Forwarded writes take their owner over `client_buffer_limit`](forwarded-writes-exceed-client-buffers.md) |
 | fixed | 0.3/restore-1 | [After a rename and a drop, a restore deleted the only copy](restore-removes-moved-data-after-drop.md) |
 | fixed | 0.3/restore-10 | [Dropped keys returned, from a write that had ended before the drop](waiting-write-applies-after-drop.md) |
 | fixed | 0.3/restore-11 | [A drop that was ended with Ctrl-C later deleted acknowledged writes](abandoned-drop-deletes-later-writes.md) |
@@ -193,7 +214,10 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | 0.3/restore-check-1 | [An import stalled if the current rows of one slot exceeded the write queue](import-stalls-on-large-current-rows.md) |
 | fixed | 0.3/restore-check-3 | [A bulk import removed a rewritten field whose exported version had expired](bulk-import-removes-rewritten-field.md) |
 | fixed | 0.3/restore-check-4 | [A late DELETE removed a file of a successful export](late-delete-removes-export-file.md) |
+| fixed | 0.3/restore-check-6 | [After a repair has dropped an `ERASE`, the role `write` passes its block with `IMPORT`](writer-imports-past-lost-erasure.md) |
 | fixed | 0.3/restore-rerun | [The rerun of a killed restore said that a bulk import is open](rerun-of-restore-finds-ingest-busy.md) |
+| fixed | 0.3/serving-check-1, 0.3/serving-check-2, 0.3/serving-check-3 | [A contended backlog is very slow, and its writes to deleted keys can fail](contended-backlog-is-slow-or-refused.md) |
+| fixed | 0.3/serving-check-5 | [Behind a proxy, an abandoned backlog that has been contended replaces later writes](contended-backlog-replaces-later-write.md) |
 | fixed | 0.3/serving-check-6 | [Wrong 404s before a long outage made all nodes exit](wrong-404-before-outage-stops-nodes.md) |
 | fixed | 0.3/stress-10 | [A request beyond the client buffers closes its connection inside a pipeline](large-request-closes-pipeline.md) |
 | fixed | 0.3/stress-11, 0.3/connectors-9 | [A user without the read right read members through range removals](range-removal-reveals-members.md) |
@@ -201,11 +225,24 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | 0.3/stress-13 | [A demoted admin's queued `RESTOREERASED` ran](demoted-admin-executes-queued-restore.md) |
 | fixed | 0.3/stress-2 | [The role `write` restored an erased key by claiming a later batch](claimed-batch-restores-erased-key.md) |
 | fixed | 0.3/stress-6, 0.3/stress-7, 0.3/stress-8 | [Replies of scripts without keys, of read-only transactions and of `LPOS` had no memory limit](replies-bypass-client-buffers.md) |
+| fixed | 0.3/stress-9 | [Small open transactions have no total limit](open-transactions-exceed-memory-limit.md) |
 | fixed | 0.3/tools-1 | [A pass overwrote the backup with an old copy that lacked a bulk import](pass-accepts-source-without-ingest.md) |
 | fixed | 0.3/tools-3 | [`tierkv erase` accepted key lists that a spreadsheet had changed](erase-accepts-converted-keys.md) |
 | fixed | 0.3/tools-4 | [An interrupted repair of two lost manifests could not be repeated](interrupted-recreation-cannot-be-repeated.md) |
 | fixed | 0.3/tools-6 | [A promoted cluster's nodes exceeded `memory_limit` in proportion to the journal](promoted-nodes-load-whole-journal.md) |
+| fixed | 0.3/tools-7 | [Erasures that a repair dropped before `upgrade` got no block](repair-before-upgrade-loses-blocks.md) |
 | fixed | 0.3/tools-check-1 | [Acknowledged deletes return after a repeated move of the backup](repeated-backup-move-loses-deletes.md) |
+| fixed | 0.3/tools-check-2 | [A large promotion fails after sealing if the tool's clock is wrong](large-promotion-fails-with-wrong-clock.md) |
+| fixed | 0.3/tools2-1, 0.3/tools2-7 | [After a rollback or a recreation, a promotion undid later erasures and drops](promotion-misorders-reused-batches.md) |
+| fixed | 0.3/tools2-10 | [`repair --accept-rollback` named a time that was too late if the streams were copied first](rollback-time-ignores-older-stream.md) |
+| fixed | 0.3/tools2-2 | [After a promotion, a restore undid trims and TTLs, and deleted moved values](restore-after-promotion-undoes-lost-entries.md) |
+| fixed | 0.3/tools2-4 | [A repeated `repair --accept-rollback` named the time of the first repair](repeated-rollback-repair-names-late-time.md) |
+| fixed | 0.3/tools2-6 | [`promote --accept-damage` failed if a log was lost and the journal had a drop](promotion-fails-on-lost-log-with-drop.md) |
+| fixed | 0.3/tools2-8 | [A repeated `tierkv erase` did not block a key again after `TIERKV UNBLOCK`](erase-skips-unblocked-key.md) |
+| fixed | 0.3/tools2-9 | [`ledger-key` voided the ledger without its flags if namespace 0 had been recreated](ledger-key-reads-one-namespace.md) |
+| fixed | 0.3/tools2-lead-3 | [The repair of an unpromoted backup hid one batch of its journal](repair-of-backup-hides-journal.md) |
+| fixed | 0.3/upgrade-check-1 | [A promotion loses the ledger floor of a migration that started on 0.3.0 nodes](promotion-loses-floor-of-older-migration.md) |
+| fixed | 0.3/upgrade-check-3 | [A refusal of `upgrade` omits that its remedy needs all nodes stopped](upgrade-refusal-omits-downtime.md) |
 | fixed | 0.3/values-1 | [A long key that was deleted and created again was `CORRUPT` after a crash, and in a backup](edit-of-tombstone.md) |
 | fixed | 0.3/values-10 | [A late DELETE of `SCRIPT FLUSH` removed a script that was loaded later](late-delete-removes-loaded-script.md) |
 | fixed | 0.3/values-2, 0.3/outside-1 | [After a promotion, a member returned that a transaction had deleted](journal-omits-last-change.md) |
@@ -213,6 +250,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | 0.3/values-4, 0.3/history-6, 0.3/clients-1 | [`ONCE` recorded a transient refusal, so no retry applied](request-id-records-refusal.md) |
 | fixed | 0.3/values-5, 0.3/stress-5 | [One transaction blocked its event loop for up to 54 s](transaction-blocks-event-loop.md) |
 | fixed | 0.3/values-8 | [A write beyond a transaction's reply limit got `ERR`, but applied](write-beyond-reply-limit-applies.md) |
+| fixed | 0.3/values-9 | [The Lua heaps of many threads took a node beyond `memory_limit`](lua-heaps-exceed-memory-limit.md) |
 | fixed | backup-late-journal | [A former owner uploaded an erased row to the backup after the receipt was complete](former-owner-journals-erased-row.md) |
 | fixed | backup-paused | [A paused `backup` uploaded erased rows after their receipts were complete](paused-backup-uploads-erased-rows.md) |
 | fixed | bulk-1 | [After `FLUSHALL` and a bulk import, rows read as nil, writes destroyed them, and deletes did not stick](ingested-rows-vanish-after-flushall.md) |
@@ -287,6 +325,8 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | f-cluster-2 | [A failover took 11 s while only the store's HEAD requests hung](takeover-waits-for-head-requests.md) |
 | fixed | f-server-7 | [In an outage, the endpoint refused an `EXPIRE` together with the second of two writes](second-write-separates-expire.md) |
 | fixed | f-tools-5 | [An export below one namespace's floor batch was refused after other namespaces had its rows](import-refused-after-first-commits.md) |
+| fixed | fleet-1 | [A slow node's namespaces move while their queues drain](slow-node-moves-during-drain.md) |
+| fixed | fleet-2 | [A small RAM cache evicts a few hot rows beside a backfill](hot-rows-evicted-before-outage.md) |
 | fixed | g-server-4 | [A slow reader was closed as stalled, and a long pipeline was not held again](slow-reader-closed-as-stalled.md) |
 | fixed | g-tools-2 | [A complete receipt became `pending` again if a later value's TTL outlasted `ledger_retention`](receipt-pending-after-retention.md) |
 | fixed | g-tools-4 | [A delete without a stored request ID blocks the replay of `AsyncClient`](delete-without-id-blocks-replay.md) |
@@ -360,6 +400,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | operator-7 | [A torn newest manifest blocked a namespace while `verify` passed and `repair` did nothing](torn-manifest-is-not-repaired.md) |
 | fixed | operator-9 | [One node's flags relaxed the cluster's default erasure deadline and retention](node-relaxes-default-settings.md) |
 | fixed | order-check-1 | [In a rolling restart, the pipeline of a redis-py client with one thread got `UNAVAILABLE`](order-check-counts-redirected-writes.md) |
+| fixed | outage-memory | [A node's memory grows a little after its write queue is full](memory-grows-late-in-outage.md) |
 | fixed | p-serving-1 | [After a crash, a GLIDE pipeline that repeats a write restored its deleted key](equal-glide-write-passes-as-resend.md) |
 | fixed | p-serving-2 | [After a crash, many concurrent ioredis `ERASE` and `ONCE` calls failed](ioredis-extension-fails-with-its-report.md) |
 | fixed | p-serving-3, o-serving-1 | [In a store stall, a write behind an uncached read expired and closed its endpoint connection](write-expires-behind-cold-read.md) |
@@ -391,6 +432,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | server-8 | [A connection that streamed blank lines outlived the `AUTH` deadline](blank-lines-outlive-auth-deadline.md) |
 | fixed | server-9 | [A removed user's connection stayed open](removed-user-stays-connected.md) |
 | fixed | simulation-replay | [Some simulation seeds did not replay identically](simulation-replays-differ.md) |
+| fixed | slow-prefix | [Slow log uploads of some namespaces fail writes to the node's other namespaces](slow-namespace-delays-stream.md) |
 | fixed | stress-4 | [A plain import restored the old value of a key that was rewritten and had expired](import-restores-expired-rewrite.md) |
 | fixed | t-clients-1, t-clients-3, f-server-5 | [A redis-py write undid its `DEL` if it was resent after 5 s, or two minutes after a move](late-resend-passes-order-check.md) |
 | fixed | t-clients-10 | [A healthy endpoint refused the writes of a pipeline whose reads each wait for a commit](endpoint-fails-waiting-pipeline.md) |

@@ -3,7 +3,7 @@
 - ID: 0.3/replicas-5
 - State: partly fixed
 - Found by: an independent model tester
-- Test: `test_replicas_do_not_grow_beyond_their_share_of_the_memory` in `tests/known_bugs/test_memory.py`
+- Test: `test_rows_of_replicas_stay_within_their_share`, and the expected failure `test_known_bug_replicas_take_at_most_eight_percent_of_the_memory`, in `tests/known_bugs/test_memory.py`
 
 ## Symptom
 

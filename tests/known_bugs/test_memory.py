@@ -10,6 +10,8 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 
+import pytest
+
 from connection import Command
 from deployment import MIB, Deployment, check_promise
 
@@ -49,9 +51,7 @@ def test_lua_heaps_of_all_threads_are_bounded(deployment: Deployment, has_trigge
         check_peaks(deployment, 256)
 
 
-def test_replicas_do_not_grow_beyond_their_share_of_the_memory(
-    deployment: Deployment, has_trigger: bool
-) -> None:
+def check_replica_memory(deployment: Deployment, has_trigger: bool, max_share: float) -> None:
     standby_interval = "30s" if has_trigger else "0s"
     settings = {"memory_limit": "1GiB", "disk_cache": 0, "standby_interval": standby_interval}
     deployment.configure_nodes(range(3), **settings)
@@ -71,8 +71,21 @@ def test_replicas_do_not_grow_beyond_their_share_of_the_memory(
         keys = (f"{tags[index % len(tags)]}{batch}:{index}" for index in range(1000))
         deployment.retry_commands([("SET", key, "x" * 10_000) for key in keys])
         growth_mib = deployment.read_peak_mib(1) - initial_mib
-        # Their rows take up to 8%. The resident peak also has buffers and freed memory, about 3%.
-        check_promise(growth_mib < 0.14 * 1024, f"a node without rows grew by {growth_mib} MiB")
+        check_promise(growth_mib < max_share * 1024, f"the node grew by {growth_mib} MiB")
+
+
+@pytest.mark.known_bug("0.3/replicas-5")
+def test_known_bug_replicas_take_at_most_eight_percent_of_the_memory(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    check_replica_memory(deployment, has_trigger, 0.08)
+
+
+def test_rows_of_replicas_stay_within_their_share(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    """The rows take up to 8%. The resident peak also has buffers and freed memory, about 3%."""
+    check_replica_memory(deployment, has_trigger, 0.14)
 
 
 def test_small_ssd_cache_stays_within_disk_cache(deployment: Deployment, has_trigger: bool) -> None:
