@@ -20,3 +20,4 @@ So it can be neither a passing test nor a strict expected failure.
 
 The check has allowed a fifth above the limit since it was written. That is the promised margin for peaks of memory: the limits tighten only once the buffers are full, and each connection then finishes its step.
 `reads_of_many_slots_stay_within_the_client_buffers` exceeded that bound by up to 1.3% on two builds. It still failed when a command of many slots waited for three times the size of its parts instead of twice, and for up to half of the buffers instead of a quarter. That change was not kept.
+A connection's limits now tighten once seven eighths of the buffers are used, which leaves room for the steps that have started. That test passes again, unchanged.

@@ -99,9 +99,11 @@ pub(super) const RESTRICTED_LIMITS: Limits = Limits {
 #[inline]
 pub(super) fn select_limits(server: &Server, reserved_bytes: usize) -> Limits {
     let share_bytes = server.client_memory.get_limit_bytes() / 8;
-    let limits = if server.client_memory.get_used_bytes() < share_bytes {
+    let used_bytes = server.client_memory.get_used_bytes();
+    let limits = if used_bytes < share_bytes {
         DEFAULT_LIMITS
-    } else if server.is_client_memory_exhausted() || exceeds_fair_share(server, reserved_bytes) {
+    } else if used_bytes >= 7 * share_bytes || exceeds_fair_share(server, reserved_bytes) {
+        // The last share is for the steps that have already started.
         return RESTRICTED_LIMITS;
     } else {
         REDUCED_LIMITS

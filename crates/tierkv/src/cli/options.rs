@@ -194,7 +194,7 @@ pub struct ServeOptions {
     /// Address of /metrics, /healthz and /readyz [default: --listen, port + 2000]
     #[arg(long, help_heading = "Network", value_name = "HOST:PORT", value_parser = resolve_address)]
     pub http_listen: Option<SocketAddr>,
-    /// Limit on client connections
+    /// Limit on client connections. It is lowered to half of the hard limit on open files; `INFO` shows the result as `maxclients`
     #[arg(long, help_heading = "Network", value_name = "COUNT", value_parser = |text: &str| parse_count(text, 1_000_000))]
     #[arg(default_value_t = ServerConfig::default().max_connections.get())]
     pub max_connections: usize,
