@@ -166,7 +166,7 @@ An independent model reviewer listed the fault tests that had been weakened up t
 | ID | Test | Result |
 |---|---|---|
 | N53 | No random seed had enough namespaces to delay a witness change | Added: `seeds_pass_with_many_namespaces_on_each_node`, which requires that delay. With the delay on every node, 331 cluster and simulation tests still passed and detected their planted bugs |
-| N54 | A pipeline of loads that take 600 ms | It still fails, and is [an expected failure](bugs/slow-loads-fail-long-pipeline.md). The case of 500 ms remains |
+| N54 | A pipeline of loads that take 600 ms | It failed, and passes since [a fix](bugs/slow-loads-fail-long-pipeline.md). The case of 500 ms remains |
 | N56 | The slow-clock test of replicas, and its two planted bugs | Restored with its timing. A read's round now carries the clock too, which hides `mark_omits_clock` there, so a second scenario detects it on an owner without witnesses |
 | N57 | A link that heals after 1.9 s | Restored; it passes |
 | N57 | Client buffers of 1 MiB | Restored. Its 64 writers no longer fill them, so it also runs with 256 |

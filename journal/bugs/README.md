@@ -6,13 +6,14 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 |---|---|---|
 | open | 0.3/cache-check-5, 0.3/cache-check-6 | [A read waits for the cold script before it, so pipelines of such pairs are late or fail](reads-wait-for-cold-scripts.md) |
 | open | 0.3/core2-4 | [On a slow peer link, the reply to a forwarded write has no time limit](slow-link-delays-forwarded-write.md) |
+| open | 0.3/failover-check-2 | [An old copy at another location is served, although nodes that joined after it remember later deletes](old-copy-at-another-location-is-served.md) |
 | open | 0.3/leads-14 | [The deletes of an epoch's last journal object return if the backup loses it](last-journal-object-is-lost-unnoticed.md) |
 | open | 0.3/migrate-interrupt | [`migrate` fails if it is suspended while it waits for its source](paused-migration-fails.md) |
+| open | 0.3/N23 | [Long pipelines took a node to 1.5 times `client_buffer_limit`](pipelines-exceed-client-buffers.md) |
 | open | 0.3/N3 | [An undeclared client loses its `WATCH` in a reconnect that no running node has seen](unseen-reconnect-loses-watch.md) |
 | open | 0.3/N30 | [In an outage, a write to an owner that fails closes its connection](lost-write-in-outage-closes-connection.md) |
 | open | 0.3/N39, 0.3/N44 | [`restore` exits 1 for keys that it cannot prove restored, and other limits of the tools](restore-reports-conservatively.md) |
 | open | 0.3/N5 | [A declared client's committed transaction can end with `NOWATCH`](resent-exec-gets-nowatch.md) |
-| open | 0.3/N54 | [A long pipeline of reads fails if each load takes 600 ms](slow-loads-fail-long-pipeline.md) |
 | open | 0.3/operator-7 | [A key that is erased in format 1 takes writes after `tierkv upgrade`](erasure-in-format-1-gets-no-block.md) |
 | open | 0.3/other-proxy-backlog | [Behind a proxy with large buffers, an abandoned backlog can undo later writes](backlog-behind-other-proxy.md) |
 | open | 0.3/rate-limit-refusal | [A rate limit refuses commands that would wait over 4.5 s](rate-limit-refuses-many-connections.md) |
@@ -35,13 +36,14 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | partly fixed | 0.3/backup-check-7 | [A backup that was forgotten while unreachable can be promoted without the later deletes](forgotten-backup-can-be-promoted.md) |
 | partly fixed | 0.3/clients-3, 0.3/limits-check-4 | [`ONCE` in a transaction shifts the replies of redis-py, node-redis and GLIDE](once-shifts-transaction-replies.md) |
 | partly fixed | 0.3/clients2-4 | [After ioredis's `disconnect()`, its backlog replaces later writes](half-closed-backlog-replaces-later-write.md) |
-| partly fixed | 0.3/cluster-15, 0.3/N27 | [With `presume_exit`, a rebooted witness does not end a block promptly](rebooted-witness-does-not-end-block.md) |
+| partly fixed | 0.3/cluster-15, 0.3/N27, 0.3/failover-check-4 | [With `presume_exit`, a rebooted witness does not end a block promptly](rebooted-witness-does-not-end-block.md) |
 | partly fixed | 0.3/connectors-2, 0.3/core-check-3 | [A pooled connection was refused for only one caller's lost watch](pooled-connection-passes-lost-watch.md) |
 | partly fixed | 0.3/gate-check-1 | [Concurrent pipelines of the same keys expire on a busy node](concurrent-backlogs-expire.md) |
 | partly fixed | 0.3/history-4, 0.3/clients-13 | [After a pause of the load balancer, an abandoned write replaces a later one](paused-balancer-replaces-later-write.md) |
 | partly fixed | 0.3/leads-17 | [The import of an export removed the only copy of a moved member](import-removes-moved-member.md) |
 | partly fixed | 0.3/N18 | [While an erase prefix is added, a `DEL` erases without `allow_erase`](delete-erases-while-prefix-is-added.md) |
-| partly fixed | 0.3/N42 | [One broken path between two nodes failed its commands for as long as it lasted](broken-peer-path-fails-commands.md) |
+| partly fixed | 0.3/N28 | [In a cold start, reads on the endpoint took over 2 s](cold-reads-exceed-two-seconds.md) |
+| partly fixed | 0.3/N42, 0.3/failover-check-3 | [One broken path between two nodes failed its commands for as long as it lasted](broken-peer-path-fails-commands.md) |
 | partly fixed | 0.3/replicas-2 | [Some namespaces of a lost zone have no usable replica](lost-zone-has-no-usable-replicas.md) |
 | partly fixed | 0.3/replicas-5 | [Replicas took more than 8% of `memory_limit`](replicas-exceed-memory-share.md) |
 | partly fixed | 0.3/storage-1 | [A small SSD cache briefly exceeds `disk_cache`](ssd-cache-exceeds-its-size.md) |
@@ -49,7 +51,6 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | partly fixed | 0.3/values-6, 0.3/values-7, 0.3/outside-4 | [A script failed with 40 undeclared keys, or with one random one](script-fails-with-few-undeclared-keys.md) |
 | partly fixed | cluster-7, 0.3/N36 | [Nodes that were cut off took namespaces from healthy ones](cut-off-nodes-take-namespaces.md) |
 | partly fixed | K11 | [Real damage keeps the damage from wrong 404s from being withdrawn](real-damage-blocks-withdrawal.md) |
-| partly fixed | K13 | [Writes timed out for minutes after an outage that filled the queues](writes-time-out-after-outage.md) |
 | partly fixed | K14 | [Writes kept failing on an HTTP store that accepts connections slowly](slow-accepts-stop-writes.md) |
 | partly fixed | K15 | [A cold start under request caps has late reads and stalled takeovers](cold-start-under-request-caps.md) |
 | partly fixed | K16 | [`APPEND` and `SETRANGE` of cold large rows passed `memory_limit` and the queue limit](cold-large-rows-exceed-memory-limit.md) |
@@ -156,7 +157,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | 0.3/heads-4 | [A flipped bit in the head and one lost acknowledgement stopped writes for good](damaged-head-and-lost-acknowledgement.md) |
 | fixed | 0.3/heads-5 | [After lost heads, a deleted snapshot returned, and its restore undid trims](deleted-snapshot-returns.md) |
 | fixed | 0.3/history-1, 0.3/history-2 | [An abandoned long pipeline restores deleted keys](abandoned-backlog.md) |
-| fixed | 0.3/history-10, 0.3/history-14 | [A node without TCP to its peers failed over late, and a second one much later](slow-failover-without-peer-tcp.md) |
+| fixed | 0.3/history-10, 0.3/history-14, 0.3/failover-check-1 | [A node without TCP to its peers failed over late, and a second one much later](slow-failover-without-peer-tcp.md) |
 | fixed | 0.3/history-11 | [A healthy node closes busy connections after another node's restart](rebalancing-closes-busy-connections.md) |
 | fixed | 0.3/history-3, 0.3/history-12, 0.3/stress-3 | [Abandoned writes are not ordered against the undeclared keys of a script](abandoned-write-and-undeclared-key.md) |
 | fixed | 0.3/history-5, 0.3/stress-4 | [An abandoned write undoes a move, an empty store or a past expiry](removals-without-hold.md) |
@@ -174,9 +175,8 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | 0.3/limits-check-6 | [`ZSCAN` did not end while its sorted set kept being replaced](zscan-restarts-without-end.md) |
 | fixed | 0.3/lost-heads-model-1 | [A former owner could acknowledge a write after a claim and its activation were both lost](void-swaps-confirm-former-owner.md) |
 | fixed | 0.3/memory-threads | [On a busy machine with many cores, a node exceeded a small `memory_limit`](threads-exceed-small-memory-limit.md) |
-| fixed | 0.3/N23 | [Long pipelines took a node to 1.5 times `client_buffer_limit`](pipelines-exceed-client-buffers.md) |
 | fixed | 0.3/N25 | [While the backup was down, its journal was outside the memory budget](journal-outside-memory-budget.md) |
-| fixed | 0.3/N28 | [In a cold start, reads on the endpoint took over 2 s](cold-reads-exceed-two-seconds.md) |
+| fixed | 0.3/N54 | [A long pipeline of reads fails if each load takes 600 ms](slow-loads-fail-long-pipeline.md) |
 | fixed | 0.3/N55, 0.3/N64 | [In an outage, the endpoint refused most of a large pipeline although the write queue had room](endpoint-writes-expire-in-outage.md) |
 | fixed | 0.3/operator-1 | [`tierkv erase` exited 0 and left keys readable](erase-skips-key-with-unreadable-entry.md) |
 | fixed | 0.3/operator-10 | [Before `upgrade`, one node's `erase_block` lowered the cluster's](node-lowers-erase-block-before-upgrade.md) |
@@ -341,6 +341,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | K1 | [After a short client partition, an abandoned `DEL` deleted a later acknowledged `SET`](delayed-delete-after-partition.md) |
 | fixed | K10, test-damage-1, test-damage-2, t-clients-13 | [After a crash, GLIDE and ioredis send a transaction without its `WATCH`](clients-lose-watch-after-crash.md) |
 | fixed | K12 | [`CORRUPT` outlasted wrong 404s by seconds](corrupt-outlasts-wrong-replies.md) |
+| fixed | K13 | [Writes timed out for minutes after an outage that filled the queues](writes-time-out-after-outage.md) |
 | fixed | K17 | [A node that could not lock its cache directory saved no rollback guard, and blocked erasure and moves](unlockable-cache-directory.md) |
 | fixed | K19 | [A failover takes over 2 s with 480 namespaces on three nodes and a link of 1 Gbit/s](slow-failover-with-many-namespaces.md) |
 | fixed | K22 | [With a short erasure deadline, a late PUT outlives `complete`](late-upload-outlives-erasure.md) |

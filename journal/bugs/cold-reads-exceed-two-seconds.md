@@ -1,7 +1,7 @@
 # In a cold start, reads on the endpoint took over 2 s
 
 - ID: 0.3/N28
-- State: fixed
+- State: partly fixed; not yet run on 40 nodes
 - Found by: the cold-start scenario
 - Test: `reads_that_wait_for_a_takeover_are_not_all_repeated`, `finished_command_before_a_fetch_does_not_extend_its_deadline` and `delay_of_the_entry_node_does_not_extend_the_deadline_of_a_fetch` in `crates/tierkv-server/tests/server/read_deadlines.rs`
 

@@ -5,7 +5,10 @@ import time
 from collections.abc import Sequence
 from contextlib import closing, suppress
 
+import pytest
+
 from deployment import Deployment, check_promise, holds_within
+from tools.launcher import BUCKET, send_http
 
 
 def roll_back_deletes(deployment: Deployment, node_count: int) -> list[str]:
@@ -57,3 +60,27 @@ def test_node_with_a_new_disk_refuses_a_restored_bucket(
     keys = roll_back_deletes(deployment, 3)
     deployment.delete_cache(0)
     check_deletes_hold(deployment, keys, [0, 1, 2] if has_trigger else [2, 1, 0])
+
+
+@pytest.mark.known_bug("0.3/failover-check-2")
+def test_known_bug_copy_from_before_a_scale_out_is_refused_at_another_location(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    deployment.create_cluster(1, 9)
+    keys = deployment.list_tags([0])
+    deployment.retry_commands([("SET", key, "deleted") for key in keys])
+    time.sleep(3)
+    copy = {key: deployment.send_object_request("GET", key) for key in deployment.list_objects()}
+    deployment.start_nodes([1, 2])
+    deployment.retry_commands([("DEL", key) for key in keys])
+    time.sleep(3)
+    deployment.stop_nodes()
+    for key in deployment.list_objects():
+        deployment.send_object_request("DELETE", key)
+    prefix = "restored" if has_trigger else "cluster"
+    for key, content in copy.items():
+        send_http(f"{deployment.endpoint}/{BUCKET}/{prefix}/{key}", "PUT", content)
+    store_url = f"s3://{BUCKET}/{prefix}"
+    deployment.store_flags = [f"--store={store_url}", f"--endpoint={deployment.endpoint}"]
+    deployment.delete_cache(0)
+    check_deletes_hold(deployment, keys, [0, 1, 2])
