@@ -29,8 +29,6 @@ pub(crate) struct Release {
 #[derive(Default)]
 pub(super) struct Clock {
     origin: Option<Instant>,
-    /// The latest admission of a read that has succeeded, whose reply may still wait for earlier ones.
-    pending_origin: Option<Instant>,
     /// The end of the latest wait for the client, or for a command other than a plain read.
     resume_time: Option<Instant>,
     /// The latest start time of a command that has failed.
@@ -45,31 +43,6 @@ impl Clock {
     #[inline]
     pub fn get_start_time(&self, arrival_time: Instant) -> Instant {
         self.origin.map_or(arrival_time, |origin| origin.max(arrival_time))
-    }
-
-    /// Returns the start time that a command will have if the earlier ones succeed.
-    #[inline]
-    pub fn predict_start_time(
-        &self,
-        arrival_time: Instant,
-        read_timeout: Duration,
-        now: Instant,
-    ) -> Instant {
-        let origin = (self.pending_origin).filter(|time| {
-            !self.has_recent_failure(read_timeout, now) && !self.is_in_late_start(*time)
-        });
-        self.get_start_time(origin.map_or(arrival_time, |origin| origin.max(arrival_time)))
-    }
-
-    #[inline]
-    pub fn record_read_success(&mut self, admission_time: Instant) {
-        self.pending_origin = self.pending_origin.max(Some(admission_time));
-    }
-
-    #[inline]
-    fn has_recent_failure(&self, read_timeout: Duration, now: Instant) -> bool {
-        self.failed_start_time
-            .is_some_and(|time| now < time + FAILURE_RETENTION_FACTOR * read_timeout)
     }
 
     /// Returns the time from which the short timeouts of an attempt run. No failure stops that time.
@@ -118,7 +91,8 @@ impl Clock {
         if release.has_failure {
             self.failed_start_time = self.failed_start_time.max(start_time);
         }
-        if !self.has_recent_failure(read_timeout, release.time) {
+        let get_retention = || FAILURE_RETENTION_FACTOR * read_timeout;
+        if self.failed_start_time.is_none_or(|time| release.time >= time + get_retention()) {
             let renewal_time = release.wait_end_time.filter(|_| !release.has_failure);
             let times = admission_time.into_iter().chain(renewal_time);
             self.origin = self.origin.max(times.filter(|time| !self.is_in_late_start(*time)).max());

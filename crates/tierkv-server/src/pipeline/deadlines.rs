@@ -61,11 +61,8 @@ impl<T> Pipeline<T> {
         if command.access.is_write() || self.follows_write(command) {
             return (command.get_client_timeout(), None);
         }
-        // The replies of a fast owner admit this read before those of a slow one have moved the origin.
-        let load_timeout = self.is_late(command.start_time, now).then(|| {
-            let start_time = self.clock.predict_start_time(command.start_time, read_timeout, now);
-            (start_time + read_timeout + ROUTE_GRACE_PERIOD - now).min(read_timeout)
-        });
+        let load_timeout = (self.is_late(command.start_time, now))
+            .then(|| self.get_read_deadline(command, read_timeout) - now);
         (self.get_client_deadline(command).map(|deadline| deadline - now), load_timeout)
     }
 

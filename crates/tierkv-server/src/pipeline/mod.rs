@@ -332,16 +332,13 @@ impl<T> Pipeline<T> {
         may_apply: bool,
         now: Instant,
     ) -> bool {
-        let Command { slot, access, admission_time, .. } = *self.get_command(number);
+        let Command { slot, access, .. } = *self.get_command(number);
         if !access.is_write()
             && self.has_earlier_waiting(slot, number)
             && !is_bug_planted("later_read_is_kept")
         {
             self.refuse_command(number, Refusal::Retry, now);
             return false;
-        }
-        if may_apply && access == Access::PlainRead {
-            self.clock.record_read_success(admission_time);
         }
         self.end_flight(number, (may_apply || access.is_write()).then_some(now));
         self.leave_slot(number, |slot| {
