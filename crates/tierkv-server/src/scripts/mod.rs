@@ -8,7 +8,6 @@ mod cache;
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Once, Weak};
-use std::thread::available_parallelism;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -25,6 +24,8 @@ pub(crate) use self::bucket::{LoadError, StoredScript};
 use self::cache::ScriptCache;
 use crate::security::AuditLog;
 
+/// Each long script can render a reply of half the client buffers before that is charged.
+const MAX_SCRIPT_THREAD_COUNT: usize = 2;
 /// How often a node that has used a script looks for another node's `SCRIPT FLUSH`.
 const GENERATION_POLL_INTERVAL: Duration = Duration::from_secs(5);
 /// Bounds the concurrent downloads.
@@ -66,7 +67,7 @@ impl Scripts {
             bucket: ScriptBucket::new(engine.get_store().clone()),
             engine,
             audit_log,
-            thread_permits: Semaphore::new(available_parallelism().map_or(1, usize::from)).into(),
+            thread_permits: Semaphore::new(MAX_SCRIPT_THREAD_COUNT).into(),
             memory: SharedMemory::default(),
             client_memory,
             cache: Mutex::default(),
