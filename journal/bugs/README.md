@@ -7,6 +7,9 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | open | 0.3/cache-check-5, 0.3/cache-check-6 | [A read waits for the cold script before it, so pipelines of such pairs are late or fail](reads-wait-for-cold-scripts.md) |
 | open | 0.3/core2-4 | [On a slow peer link, the reply to a forwarded write has no time limit](slow-link-delays-forwarded-write.md) |
 | open | 0.3/failover-check-2 | [An old copy at another location is served, although nodes that joined after it remember later deletes](old-copy-at-another-location-is-served.md) |
+| open | 0.3/last-check-1 | [A committed transaction can count as a lost watch, and fail other clients' transactions](committed-exec-counts-as-lost-watch.md) |
+| open | 0.3/last-check-2 | [Reads of large values run far ahead of `max_commands_per_second`](large-replies-escape-rate-limit.md) |
+| open | 0.3/last-check-4 | [A backfill of small transactions gets `OOM` instead of being slowed](backfill-of-transactions-gets-oom.md) |
 | open | 0.3/leads-14 | [The deletes of an epoch's last journal object return if the backup loses it](last-journal-object-is-lost-unnoticed.md) |
 | open | 0.3/migrate-interrupt | [`migrate` fails if it is suspended while it waits for its source](paused-migration-fails.md) |
 | open | 0.3/N23 | [Long pipelines took a node to 1.5 times `client_buffer_limit`](pipelines-exceed-client-buffers.md) |
@@ -14,6 +17,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | open | 0.3/N30 | [In an outage, a write to an owner that fails closes its connection](lost-write-in-outage-closes-connection.md) |
 | open | 0.3/N39, 0.3/N44 | [`restore` exits 1 for keys that it cannot prove restored, and other limits of the tools](restore-reports-conservatively.md) |
 | open | 0.3/N5 | [A declared client's committed transaction can end with `NOWATCH`](resent-exec-gets-nowatch.md) |
+| open | 0.3/N54 | [A long pipeline of reads fails if each load takes 600 ms](slow-loads-fail-long-pipeline.md) |
 | open | 0.3/operator-7 | [A key that is erased in format 1 takes writes after `tierkv upgrade`](erasure-in-format-1-gets-no-block.md) |
 | open | 0.3/other-proxy-backlog | [Behind a proxy with large buffers, an abandoned backlog can undo later writes](backlog-behind-other-proxy.md) |
 | open | 0.3/rate-limit-refusal | [A rate limit refuses commands that would wait over 4.5 s](rate-limit-refuses-many-connections.md) |
@@ -176,7 +180,6 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | 0.3/lost-heads-model-1 | [A former owner could acknowledge a write after a claim and its activation were both lost](void-swaps-confirm-former-owner.md) |
 | fixed | 0.3/memory-threads | [On a busy machine with many cores, a node exceeded a small `memory_limit`](threads-exceed-small-memory-limit.md) |
 | fixed | 0.3/N25 | [While the backup was down, its journal was outside the memory budget](journal-outside-memory-budget.md) |
-| fixed | 0.3/N54 | [A long pipeline of reads fails if each load takes 600 ms](slow-loads-fail-long-pipeline.md) |
 | fixed | 0.3/N55, 0.3/N64 | [In an outage, the endpoint refused most of a large pipeline although the write queue had room](endpoint-writes-expire-in-outage.md) |
 | fixed | 0.3/operator-1 | [`tierkv erase` exited 0 and left keys readable](erase-skips-key-with-unreadable-entry.md) |
 | fixed | 0.3/operator-10 | [Before `upgrade`, one node's `erase_block` lowered the cluster's](node-lowers-erase-block-before-upgrade.md) |

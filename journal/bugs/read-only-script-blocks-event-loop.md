@@ -15,7 +15,7 @@ It ran on the event loop, under the namespace's write lock.
 
 ## Fix
 
-It [needs no lock](scripts-delay-reads-in-outage.md) now. After 200,000 steps it starts again on another thread. A connection has one such script at a time, and a node one for each core.
+It [needs no lock](scripts-delay-reads-in-outage.md) now. After 200,000 steps it starts again on another thread. A connection has one such script at a time, and a node two. With one for each core, their replies took a node of 512 MiB to 1,800 MiB, which `test_replies_of_long_scripts_are_bounded` shows.
 
 At first, waiting scripts kept the rows that they had read, and took a node of 256 MiB to 534 MiB (0.3/cache-check-4). They now read at their turn.
 A long script whose undeclared keys changed with each commit then never finished (0.3/cache-check-3). After two discarded long runs it now returns to the write queue, and so to the event loop.

@@ -16,3 +16,5 @@ A read counts from the admission of the latest answered command (F7). A fast own
 ## Fix
 
 None yet. Counting from a read's own admission would let reads end later than 2 s after their arrival when an outage begins. [The other options](../read-deadlines.md) failed in the same way.
+
+An attempt gave the loads of a progressing pipeline their whole timeout, and passed the test. An independent model tester then showed that it failed 90% of such a pipeline's cached reads when an outage began (0.3/last-check-3), so it was undone.

@@ -114,3 +114,13 @@ def test_small_ssd_cache_stays_within_disk_cache(deployment: Deployment, has_tri
             time.sleep(0.001)
         is_done.set()
     check_promise(peak_mib < limit_mib / 0.9, f"{peak_mib:.0f} MiB with a limit of {limit_mib} MiB")
+
+
+def test_replies_of_long_scripts_are_bounded(deployment: Deployment, has_trigger: bool) -> None:
+    deployment.create_cluster(memory_limit="512MiB", threads=2)
+    script = """local text, reply = string.rep('x', 1e6), {}
+        for index = 1, 30 do reply[index] = text end return reply"""
+    for _ in range(60 if has_trigger else 1):
+        deployment.connect().send_commands([("EVAL_RO", script, 0)])
+    time.sleep(5)
+    check_peaks(deployment, 512)

@@ -7,6 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from threading import Event
 
+import pytest
+
 from connection import Command, Connection, list_errors
 from deployment import Deployment, check_promise
 
@@ -72,3 +74,17 @@ def test_limited_pipeline_succeeds_while_another_node_stops(
         deployment.nodes[2].terminate()
     errors = list_errors(job.read_reply() for _ in range(command_count))
     check_promise(not errors, f"{len(errors)} writes got: {set(errors)}")
+
+
+@pytest.mark.known_bug("0.3/last-check-2")
+def test_known_bug_reads_of_large_values_keep_to_the_rate(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    deployment.write_users("max_commands_per_second = 5")
+    admin = deployment.create_cluster(namespace_count=1)
+    admin.run_checked(("SET", "key", "x" * (1_000_000 if has_trigger else 10)))
+    job, end_time, read_count = deployment.connect(user="job"), time.monotonic() + 10, 0
+    while time.monotonic() < end_time:
+        replies = job.run_pipeline([("GET", "key")] * 10)
+        read_count += len(replies) - len(list_errors(replies))
+    check_promise(read_count <= 80, f"{read_count} reads succeeded in 10 s")

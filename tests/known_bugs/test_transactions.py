@@ -155,3 +155,22 @@ def test_known_bug_committed_transaction_of_a_declared_client_is_not_reported_as
         result = str(error)
     assert deployment.retry_commands([("GET", "{a}version")]) == ["2"]
     check_promise("NOWATCH" not in result, f"the committed transaction ended with: {result}")
+
+
+@pytest.mark.known_bug("0.3/last-check-1")
+def test_known_bug_committed_transaction_is_no_lost_watch(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    client = create_cluster_client(deployment, deployment.shard_ports[0], None)
+    job = redis.RedisCluster(HOST, deployment.shard_ports[0])
+    with closing(job), job.pipeline(transaction=True) as pipeline:
+        pipeline.watch("{a}job")
+        pipeline.multi()
+        pipeline.set("{a}job", "value_" if has_trigger else "value").get("{a}job").execute()
+    job.disconnect_connection_pools()
+    time.sleep(1)
+    try:
+        client.pipeline(transaction=True).set("{a}other", 1).execute()
+    except redis.RedisError as error:
+        check_promise("NOWATCH" not in str(error), "an unrelated transaction got NOWATCH")
+        raise
