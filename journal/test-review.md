@@ -208,3 +208,6 @@ Independent model reviewers judged these later changes **weaker**, and they are 
 | Short scripts in one transaction | They share 3 s instead of 0.5 s |
 | Rows of replicas | 14% instead of 10%. The promised 8% is an expected failure |
 | `node_stays_within_its_limit` | Its nodes now default to at most four threads |
+
+`test_kernel_settings_drop_a_client_with_an_unacknowledged_reply` failed once because its control restored no key on the shard port, and 18 of 45 on the endpoint. The retransmissions of the reply and of the write raced.
+The reply now stays lost until the write has arrived, which is the worst case for the shipped settings too. The assertions are unchanged.

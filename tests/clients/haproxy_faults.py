@@ -72,8 +72,9 @@ def count_restored_keys(
 
     assert all(sum_replies("SET", name, "initial") == CONNECTION_COUNT for name in PORTS)
     assert all(client.get(key) == b"initial" for key, client in clients.items())
+    reply_matches = ["tcp sport { 10000, 11000 }"] if has_lost_reply else []
     if has_lost_reply:
-        host.drop_packets("tcp sport { 10000, 11000 }")
+        host.drop_packets(*reply_matches)
         for client in clients.values():
             connection = client.connection_pool.get_connection()
             connection.send_command("PING")
@@ -83,7 +84,8 @@ def count_restored_keys(
         list(executor.map(abandon_write, clients, clients.values()))
     assert all(sum_replies("DEL", name) == CONNECTION_COUNT for name in PORTS)
     if is_close_delayed:
-        host.drop_packets("tcp flags fin")
+        # A reply that reached the closed socket before the write's retransmission would reset it.
+        host.drop_packets("tcp flags fin", *reply_matches)
         time.sleep(RETRANSMISSION_WAIT_SECONDS)
     host.drop_packets()
     wait_until(have_closed_sockets_finished, "the last retransmission")
