@@ -211,3 +211,5 @@ Independent model reviewers judged these later changes **weaker**, and they are 
 
 `test_kernel_settings_drop_a_client_with_an_unacknowledged_reply` failed once because its control restored no key on the shard port, and 18 of 45 on the endpoint. The retransmissions of the reply and of the write raced.
 The reply now stays lost until the write has arrived, which is the worst case for the shipped settings too. The assertions are unchanged.
+
+`test_no_node_takes_over_from_an_owner_whose_activation_is_overwritten` failed once in its setup: no status listed the namespace as served just after a successful read, presumably because its handover had begun. It now finds the owner in the logs.

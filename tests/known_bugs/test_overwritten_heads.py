@@ -1,5 +1,6 @@
 """After a write from outside has damaged a head, a former owner must not answer beside a new one."""
 
+import re
 import signal
 import time
 from pathlib import Path
@@ -35,6 +36,12 @@ def allow_one_swap(deployment: Deployment) -> str:
     return older_key
 
 
+def read_served_epoch(deployment: Deployment, index: int) -> int:
+    """Return the node's last epoch. Its status lists no served namespace during a handover."""
+    log = deployment.read_log(f"node-{index}")
+    return max(map(int, re.findall(r"serving a namespace .* epoch=(\d+)", log)), default=0)
+
+
 def check_delete_holds(
     deployment: Deployment, head_key: str | None, owner_index: int, isolated_index: int
 ) -> None:
@@ -67,7 +74,7 @@ def test_no_node_takes_over_from_an_owner_whose_activation_is_overwritten(
     if not holds_within(lambda: deployment.try_commands([("GET", KEY)], former_index), 5):
         activation_key = allow_one_swap(deployment)
     deployment.retry_commands([("GET", KEY)], former_index)
-    [owner_index] = (index for index in range(4) if deployment.list_namespaces(index))
+    owner_index = max(range(4), key=lambda index: read_served_epoch(deployment, index))
     check_delete_holds(
         deployment, activation_key if has_trigger else None, owner_index, isolated_index
     )
