@@ -214,4 +214,4 @@ The reply now stays lost until the write has arrived, which is the worst case fo
 
 `test_no_node_takes_over_from_an_owner_whose_activation_is_overwritten` failed once in its setup: no status listed the namespace as served just after a successful read, presumably because its handover had begun. It now finds the owner in the logs.
 
-The scenario `failover` sometimes misses its limit of 2 s, because of [an open bug](bugs/second-failure-fails-over-late.md). An independent model reviewer found the test right. So it runs unchanged, as an expected failure of that one condition. A second run, with `--wait-for-convergence`, must meet the limit.
+The scenario `failover` sometimes misses its limit of 2 s, because of [an open bug](bugs/second-failure-fails-over-late.md). An independent model reviewer found the test right. So it runs unchanged, as an expected failure of that one condition. That is **weaker**: until the bug is fixed, only tests on simulated time enforce the 2 s.

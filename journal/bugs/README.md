@@ -21,7 +21,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | open | 0.3/operator-7 | [A key that is erased in format 1 takes writes after `tierkv upgrade`](erasure-in-format-1-gets-no-block.md) |
 | open | 0.3/other-proxy-backlog | [Behind a proxy with large buffers, an abandoned backlog can undo later writes](backlog-behind-other-proxy.md) |
 | open | 0.3/rate-limit-refusal | [A rate limit refuses commands that would wait over 4.5 s](rate-limit-refuses-many-connections.md) |
-| open | 0.3/second-failure | [A failover can take 4 s if another node has just returned from a fault](second-failure-fails-over-late.md) |
+| open | 0.3/second-failure | [A failover can take up to 4 s, above all just after another node's return](second-failure-fails-over-late.md) |
 | open | 0.3/slow-backlog | [A slow backlog that is contended for long gets errors](slow-contended-backlog-exhausts-buffers.md) |
 | open | 0.3/tools2-3 | [A promotion can keep one row of a transaction, and lose the others](promotion-splits-transaction.md) |
 | open | 0.3/tools2-5 | [A restore that is killed after its snapshot's expiry stays half applied](killed-restore-outlives-snapshot.md) |

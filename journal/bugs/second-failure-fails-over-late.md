@@ -1,9 +1,9 @@
-# A failover can take 4 s if another node has just returned from a fault
+# A failover can take up to 4 s, above all just after another node's return
 
 - ID: 0.3/second-failure
 - State: open
 - Found by: the project's own fault scenario
-- Test: the expected failures `known_bug_failover_soon_after_another_meets_its_limit*` in `crates/tierkv/tests/check.rs`, which may also pass
+- Test: the expected failures `known_bug_failover_and_rolling_restart_meet_their_limits*` in `crates/tierkv/tests/check.rs`, which may also pass
 
 ## Symptom
 
@@ -15,4 +15,4 @@ Not traced. A node delays its claim of a namespace that it has just lost, and a 
 
 ## Fix
 
-None yet.
+None yet. A variant of the scenario that waited for convergence between its faults still took up to 2.8 s in one of two runs, on a busy machine. So the upload that [each activation has gained](overwritten-activation-leaves-owner-unrevoked.md) may contribute.

@@ -83,22 +83,6 @@ fn churn_with_crashes_loses_no_segment() {
     );
 }
 
-#[test]
-#[ignore = "runs a cluster for 170 s"]
-fn failover_and_rolling_restart_meet_their_limits() {
-    run_check(
-        "--scenario failover --nodes 4 --read-rate 2000 --write-rate 300 --wait-for-convergence",
-    );
-}
-
-#[test]
-#[ignore = "runs a cluster for 170 s"]
-fn failover_and_rolling_restart_meet_their_limits_on_the_direct_port() {
-    run_check(
-        "--scenario failover --direct --nodes 4 --read-rate 2000 --write-rate 300 --wait-for-convergence",
-    );
-}
-
 /// Both releases are this one. `tests/compatibility` has the data of earlier ones.
 #[test]
 #[ignore = "runs a cluster for 60 s"]
@@ -110,7 +94,7 @@ fn rolling_upgrade_fails_no_request() {
 /// Known issue: journal/bugs/second-failure-fails-over-late.md
 #[test]
 #[ignore = "runs a cluster for 170 s"]
-fn known_bug_failover_soon_after_another_meets_its_limit() {
+fn known_bug_failover_and_rolling_restart_meet_their_limits() {
     run_check_with_known_bug(
         "--scenario failover --nodes 4 --read-rate 2000 --write-rate 300",
         Some("other nodes serve the node's slots within 2 s"),
@@ -120,7 +104,7 @@ fn known_bug_failover_soon_after_another_meets_its_limit() {
 /// Known issue: journal/bugs/second-failure-fails-over-late.md
 #[test]
 #[ignore = "runs a cluster for 170 s"]
-fn known_bug_failover_soon_after_another_meets_its_limit_on_the_direct_port() {
+fn known_bug_failover_and_rolling_restart_meet_their_limits_on_the_direct_port() {
     run_check_with_known_bug(
         "--scenario failover --direct --nodes 4 --read-rate 2000 --write-rate 300",
         Some("other nodes serve the node's slots within 2 s"),

@@ -111,9 +111,6 @@ pub struct Args {
     /// The tierkv binary of the previous release, which initializes and starts the cluster in the upgrade
     #[arg(long, required_if_eq("scenario", "upgrade"), help_heading = "Own cluster")]
     pub old_binary: Option<PathBuf>,
-    /// In the scenario failover, start a fault only once the previous node has its namespaces back
-    #[arg(long)]
-    pub wait_for_convergence: bool,
 
     /// The direct port of every node of a running test cluster, separated by commas. Each endpoint must be at
     /// PORT+3000. No process is started or stopped

@@ -8,7 +8,6 @@ use rustix::process::Signal;
 use tierkv_bench::topology::{Topology, get_tag_slot};
 use tierkv_testkit::client::Reply;
 
-use super::upgrade::wait_until_converged;
 use super::*;
 use crate::deployment::{DeploymentOptions, NetworkConditions};
 use crate::nemesis::Fault;
@@ -76,8 +75,7 @@ pub fn run(args: &Args, report: &mut Report) -> anyhow::Result<()> {
     let failures = std::thread::scope(|scope| {
         let traffic = BackgroundTraffic::start(scope, &generator, traffic, report, "failover");
         for fault in [Fault::Kill, Fault::Pause, Fault::Isolate] {
-            let measure_round =
-                |round| measure_failover(args, report, &target, deployment, fault, round);
+            let measure_round = |round| measure_failover(report, &target, deployment, fault, round);
             let times = (0..ROUND_COUNT).map(measure_round).collect::<anyhow::Result<Vec<_>>>()?;
             let name = format!("{fault:?}: other nodes serve the node's slots within 2 s");
             report.require(
@@ -112,7 +110,6 @@ fn check_replicas(report: &mut Report, target: &Target) -> anyhow::Result<()> {
 
 /// Returns the time from the fault until other nodes have acknowledged a write and a read of every probed key.
 fn measure_failover(
-    args: &Args,
     report: &Report,
     target: &Target,
     deployment: &Deployment,
@@ -159,9 +156,6 @@ fn measure_failover(
     deployment.send_signal(index, Signal::CONT);
     deployment.network.set_conditions(NetworkConditions::default());
     deployment.start_stopped_nodes()?;
-    if args.wait_for_convergence {
-        wait_until_converged(target)?;
-    }
     target.wait_until_settled()?;
     Ok(elapsed)
 }

@@ -123,7 +123,7 @@ fn run_step(deployment: &Deployment, step: Step) -> anyhow::Result<()> {
     deployment.start_stopped_nodes()
 }
 
-pub(super) fn wait_until_converged(target: &Target) -> anyhow::Result<()> {
+fn wait_until_converged(target: &Target) -> anyhow::Result<()> {
     target.wait_until_settled()?;
     let is_converged = || {
         let statuses = target.collect_status();
