@@ -1,9 +1,9 @@
 # A backfill of small transactions gets `OOM` instead of being slowed
 
 - ID: 0.3/last-check-4
-- State: open
+- State: fixed; it was a side effect of [the limit on open transactions](open-transactions-exceed-memory-limit.md)
 - Found by: an independent model tester
-- Test: none, because only timing shows it
+- Test: `backfill_of_transactions_that_fills_the_client_buffers_fails_no_write` and `idle_transactions_beyond_the_client_buffers_fail_at_exec` in `crates/tierkv-server/tests/server/flow_control.rs`
 
 ## Symptom
 
@@ -11,8 +11,12 @@
 
 ## Cause
 
-Since [the limit on open transactions](open-transactions-exceed-memory-limit.md), one above 4 KiB is refused while the client buffers are full, and such pipelines fill them.
+A transaction above 4 KiB was refused while the client buffers were full, and such pipelines fill them.
 
 ## Fix
 
-None yet. Only a transaction whose `EXEC` has not arrived needs that limit.
+A transaction of up to 64 KiB is queued in that state, as in 0.3.0. The limit applies only when its connection has no further input: such transactions share an eighth of `client_buffer_limit`. Beyond that, their commands are dropped, and `EXEC` gets `OOM`.
+
+## Cost
+
+Idle transactions can take the client buffers an eighth above their limit.

@@ -15,8 +15,8 @@ A transaction below 64 KiB is exempt from refusal and eviction.
 
 ## Fix
 
-While the client buffers are exhausted, a transaction or its watches get `OOM` above 4 KiB. So the exempt ones take about as much as the input buffers of their connections.
+While the client buffers are exhausted, watches get `OOM` above 4 KiB, and so does a transaction [that waits for input](backfill-of-transactions-gets-oom.md). So the exempt ones take about as much as the input buffers of their connections.
 
 ## Cost
 
-In that state, transactions between 4 and 64 KiB are refused. Idle ones of that size are still not closed, so they can keep the buffers exhausted.
+In that state, slowly sent transactions between 4 and 64 KiB can be refused. Earlier idle ones of that size are still not closed, so they can keep the buffers exhausted.

@@ -20,4 +20,4 @@ Counting evicted writes as conflicts would fail limited backfills on busy nodes,
 
 ## Cost
 
-Beyond the user's debt limit of at least 32,768 commands, a write still waits. As in any slow pipeline, it is then stopped only if its client closes the connection.
+Beyond the user's debt limit of at least 32,768 commands, a write still waits, and [is refused behind a conflict](write-beyond-debt-limit-undoes-later-write.md).

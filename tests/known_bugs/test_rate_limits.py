@@ -7,8 +7,6 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from threading import Event
 
-import pytest
-
 from connection import Command, Connection, list_errors
 from deployment import Deployment, check_promise
 
@@ -76,8 +74,7 @@ def test_limited_pipeline_succeeds_while_another_node_stops(
     check_promise(not errors, f"{len(errors)} writes got: {set(errors)}")
 
 
-@pytest.mark.known_bug("0.3/last-check-2")
-def test_known_bug_reads_of_large_values_keep_to_the_rate(
+def test_reads_of_large_values_keep_to_the_rate(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     deployment.write_users("max_commands_per_second = 5")

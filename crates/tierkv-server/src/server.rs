@@ -76,6 +76,8 @@ pub struct Server {
     pub(crate) extra_credit_token: Arc<()>,
     /// Each restricted connection that runs a whole step holds a clone.
     pub(crate) whole_step_token: Arc<()>,
+    /// Each idle transaction that exceeds the client buffers holds a clone.
+    pub(crate) idle_transaction_token: Arc<()>,
     connection_count: Arc<AtomicUsize>,
     pub(crate) slot_reservations: SlotReservations,
     pub(crate) refused_connection_count: AtomicU64,
@@ -122,6 +124,7 @@ impl Server {
             abandonment_token: Arc::default(),
             extra_credit_token: Arc::default(),
             whole_step_token: Arc::default(),
+            idle_transaction_token: Arc::default(),
             connection_count: Arc::default(),
             slot_reservations: SlotReservations::default(),
             refused_connection_count: AtomicU64::new(0),

@@ -86,6 +86,11 @@ pub(crate) fn find_write_kind(command: &Command, arguments: Arguments<'_>) -> Wr
     command.get_write_kind().unwrap_or(WriteKind::Store)
 }
 
+fn is_read(arguments: Arguments<'_>) -> bool {
+    let command = arguments.iter().next().and_then(find_command);
+    command.is_some_and(|command| command.kind == CommandKind::Read)
+}
+
 #[derive(Clone, Copy)]
 struct ParsedRequest {
     frame: Frame,
@@ -125,6 +130,8 @@ pub(super) struct Input {
     skipper: Option<RequestSkipper>,
     /// This many bytes before the end of the input, a request is known to start.
     unscanned_bytes: usize,
+    /// The requests that precede this many bytes at the end of the input are reads.
+    unclassified_bytes: usize,
     /// The latest read filled the buffer, so the socket probably holds more.
     pub is_streaming: bool,
 }
@@ -141,6 +148,7 @@ impl Input {
             protocol_error: None,
             skipper: None,
             unscanned_bytes: 0,
+            unclassified_bytes: 0,
             is_streaming: false,
         }
     }
@@ -249,6 +257,7 @@ impl Input {
         self.is_streaming = Limit::limit(space) == 0;
         if let Poll::Ready(Ok(byte_count)) = result {
             self.unscanned_bytes += byte_count;
+            self.unclassified_bytes += byte_count;
         }
         result
     }
@@ -279,6 +288,30 @@ impl Input {
             self.unscanned_bytes -= length;
         }
         false
+    }
+
+    /// Returns whether every complete request is a read. An inline request counts as a write, and so does one
+    /// above [`STREAMING_CAPACITY`].
+    pub fn has_only_reads(&mut self) -> bool {
+        let mut parser = RequestParser::new(RequestLimits::DEFAULT);
+        self.unclassified_bytes = self.unclassified_bytes.min(self.get_length());
+        while self.unclassified_bytes > 0 {
+            let offset = self.buffer.len() - self.unclassified_bytes;
+            let bytes =
+                &mut self.buffer[offset..][..self.unclassified_bytes.min(STREAMING_CAPACITY)];
+            if bytes[0] != b'*' || self.skipper.is_some() {
+                return false;
+            }
+            parser.release_frames();
+            match parser.parse(bytes) {
+                Ok(Some(frame)) if is_read(parser.get_arguments(frame, bytes)) => {
+                    self.unclassified_bytes -= frame.get_length();
+                }
+                Ok(None) => return bytes.len() < STREAMING_CAPACITY,
+                Ok(Some(_)) | Err(_) => return false,
+            }
+        }
+        true
     }
 
     /// Frees the memory above `capacity` if the buffer is empty.
@@ -483,8 +516,7 @@ impl Input {
             let result = self.parser.parse(&mut self.buffer[self.start..]);
             self.protocol_error = result.err();
             let Ok(Some(frame)) = result else { break };
-            let name = self.parser.get_arguments(frame, &self.buffer[self.start..]).iter().next();
-            if name.and_then(find_command).is_none_or(|command| command.kind != CommandKind::Read) {
+            if !is_read(self.parser.get_arguments(frame, &self.buffer[self.start..])) {
                 break;
             }
             (self.start, count) = (self.start + frame.get_length(), count + 1);

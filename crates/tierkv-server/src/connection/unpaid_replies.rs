@@ -49,11 +49,21 @@ impl UnpaidReplies {
         }
     }
 
-    /// Releases the oldest replies: `paid_count` of them, and then those beyond `max_count` or `max_bytes`.
-    /// A reply that leaves for its size stays a part of the debt.
-    pub fn release_replies(&mut self, paid_count: u64, max_count: u64, max_bytes: usize) {
+    /// Releases the oldest replies: `paid_count` of them, and then those beyond `max_count`.
+    pub fn release_replies(&mut self, paid_count: u64, max_count: u64) {
         let max_count = max_count.min((self.lengths.len() as u64).saturating_sub(paid_count));
-        while (self.lengths.len() as u64 > max_count || self.byte_count > max_bytes)
+        self.release_while(|replies| replies.lengths.len() as u64 > max_count);
+    }
+
+    /// Releases the oldest replies beyond `max_bytes`, and returns their size. They stay a part of the debt.
+    pub fn release_excess(&mut self, max_bytes: usize) -> usize {
+        let old_byte_count = self.byte_count;
+        self.release_while(|replies| replies.byte_count > max_bytes);
+        old_byte_count - self.byte_count
+    }
+
+    fn release_while(&mut self, predicate: impl Fn(&Self) -> bool) {
+        while predicate(self)
             && let Some(length) = self.lengths.pop_front()
         {
             self.byte_count -= length as usize;
@@ -86,7 +96,7 @@ mod tests {
         let mut unpaid = UnpaidReplies::default();
         unpaid.add_replies(replies.concat().as_bytes());
         for index in 1..=replies.len() {
-            unpaid.release_replies(1, u64::MAX, usize::MAX);
+            unpaid.release_replies(1, u64::MAX);
             assert_eq!(unpaid.get_byte_count(), replies[index..].concat().len());
         }
     }

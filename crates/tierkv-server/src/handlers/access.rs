@@ -145,8 +145,9 @@ impl Session {
             (self.worker.server.config.write_timeout.get(), self.rate_credit.is_waiting());
         let result = self.rate_credit.acquire_tokens(TokenRequest {
             now: request.batch.start_time,
-            debt_time: request.batch.arrival.latest_time + write_timeout / 3,
+            debt_time: request.batch.arrival.burst_time + write_timeout / 3,
             max_delay: write_timeout * 3 / 2,
+            is_write: request.command.is_write(),
             is_expiry: find_write_kind(request.command, request.arguments) == WriteKind::Expiry,
         });
         // A refusal of these would change the meaning of the commands that follow.

@@ -30,6 +30,11 @@ impl Library {
         self == Self::NodeRedis
     }
 
+    /// Returns whether it is known to close the connection of a command that has timed out.
+    pub fn closes_after_timeout(self) -> bool {
+        self == Self::RedisPy
+    }
+
     /// Returns whether its close ends only the sending half of the socket, which still acknowledges replies.
     pub fn closes_only_output(self) -> bool {
         self == Self::IoRedis

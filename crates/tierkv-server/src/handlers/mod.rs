@@ -216,6 +216,10 @@ impl Session {
         self.watch_guard.library.closes_only_output()
     }
 
+    pub fn closes_after_timeout(&self) -> bool {
+        self.watch_guard.library.closes_after_timeout()
+    }
+
     pub fn is_in_transaction(&self) -> bool {
         self.transaction.is_some()
     }

@@ -16,7 +16,7 @@ use crate::monitoring::CommandLabel;
 /// Limits the queued commands of a transaction, and separately its watched keys.
 const MAX_TRANSACTION_BYTES: usize = 64 << 20;
 const SMALL_TRANSACTION_BYTES: usize = 64 * 1024;
-/// While the client buffers are exhausted, a transaction may have this size. Each connection can have one.
+/// While the client buffers are exhausted, each connection may keep a transaction of this size as it waits for input.
 const MAX_EXEMPT_BYTES: usize = 4 * 1024;
 const WATCH_OVERHEAD_BYTES: usize = 128;
 
@@ -28,6 +28,10 @@ pub(super) struct OpenTransaction {
     is_aborted: bool,
     /// The error of a command that got `QUEUED`.
     deferred_error: Option<String>,
+    /// It has grown beyond [`MAX_EXEMPT_BYTES`] while the client buffers were exhausted.
+    exceeds_client_buffers: bool,
+    /// Present once such a transaction has waited for input.
+    idle_token: Option<Arc<()>>,
 }
 
 impl OpenTransaction {
@@ -69,11 +73,34 @@ impl Session {
         }
     }
 
+    /// Call it before the connection waits for input. The idle transactions that exceed the client buffers
+    /// share an eighth of their limit. Beyond that, the commands are dropped, and `EXEC` gets `OOM`.
+    #[inline]
+    pub fn limit_idle_transaction(&mut self) {
+        let Some(transaction) = &mut self.transaction else { return };
+        let server = &self.worker.server;
+        if !transaction.exceeds_client_buffers
+            || transaction.idle_token.is_some()
+            || !server.is_client_memory_exhausted()
+        {
+            return;
+        }
+        let max_count = server.client_memory.get_limit_bytes() / 8 / SMALL_TRANSACTION_BYTES;
+        if Arc::strong_count(&server.idle_transaction_token) <= max_count {
+            transaction.idle_token = Some(server.idle_transaction_token.clone());
+        } else {
+            self.defer_error(Failure::ClientBuffersFull.describe(0).to_string());
+        }
+    }
+
+    fn defer_error(&mut self, error: String) {
+        self.abort_transaction();
+        self.transaction.as_mut().expect("a transaction is open").deferred_error = Some(error);
+    }
+
     /// Answers `request` with `QUEUED`, and makes `EXEC` fail with `refusal`.
     pub(super) fn defer_refusal(&mut self, request: &Request<'_>, refusal: &Refusal) -> Flow {
-        self.abort_transaction();
-        let transaction = self.transaction.as_mut().expect("a transaction is open");
-        transaction.deferred_error = Some(refusal.to_string());
+        self.defer_error(refusal.to_string());
         self.get_writer().write_simple("QUEUED");
         self.finish_immediate(request)
     }
@@ -130,7 +157,13 @@ impl Session {
                     "ERR in a transaction, ONCE directly follows MULTI and takes no command",
                 ));
             }
-            check_size(script.size_bytes, server.is_client_memory_exhausted())?;
+            let exceeds_client_buffers =
+                script.size_bytes > MAX_EXEMPT_BYTES && server.is_client_memory_exhausted();
+            check_size(
+                script.size_bytes,
+                exceeds_client_buffers && script.size_bytes > SMALL_TRANSACTION_BYTES,
+            )?;
+            transaction.exceeds_client_buffers |= exceeds_client_buffers;
             if script.get_write_kind().is_some() {
                 check_key_count(server, script.get_key_count())?;
             }

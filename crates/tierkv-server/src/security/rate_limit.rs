@@ -27,6 +27,8 @@ const MAX_EXPIRY_COUNT: u32 = 3;
 const MAX_DEBT_SECONDS: u64 = 10;
 /// The number of unanswered commands beyond which a pipeline also waits without a rate limit.
 const MIN_DEBT_LIMIT: u64 = 32 * 1024;
+/// A connection's debt stops growing once replies of this size have left before their tokens.
+const MAX_UNPACED_BYTES: usize = 32 << 20;
 
 /// The commands of a user that have started without a token.
 #[derive(Debug, Default)]
@@ -109,6 +111,7 @@ pub(crate) struct TokenRequest {
     pub debt_time: Instant,
     /// It is refused if its token is further away.
     pub max_delay: Duration,
+    pub is_write: bool,
     pub is_expiry: bool,
 }
 
@@ -136,21 +139,33 @@ pub(crate) struct RateCredit {
     reserved_count: u64,
     /// This connection's part of the debt. While it is not 0, `wait` is present.
     debt_count: u64,
-    /// The consecutive expiry commands that have started as a debt.
-    expiry_count: u32,
+    /// The size of the replies that have left before their tokens, since `debt_count` was 0.
+    unpaced_bytes: usize,
+    /// The `debt_count` at which those reached [`MAX_UNPACED_BYTES`]. Each token then starts one command.
+    max_debt_count: Option<u64>,
+    /// The number of expiry commands that may start without a wait. They must follow an admitted command.
+    forced_expiry_count: u32,
     wait: Option<TokenWait>,
     /// Since when the next command waits.
     delay_start_time: Option<Instant>,
     /// The part of the debt that has been paid since [`Self::take_paid_count`].
     paid_count: u64,
-    /// The client is connected.
+    /// The client is connected, and a write may follow or the connection has a debt.
     pub allows_debt: bool,
 }
 
 impl RateCredit {
     pub fn set_limiter(&mut self, limiter: Option<Arc<RateLimiter>>, node_start_time: Instant) {
+        // A reload of the user can come between a write and its expiry command.
+        let forced_expiry_count = self.forced_expiry_count;
         *self = Self::default();
+        self.forced_expiry_count = forced_expiry_count;
         self.limiter = limiter.map(|limiter| (limiter, node_start_time));
+    }
+
+    #[inline]
+    pub fn is_limited(&self) -> bool {
+        self.limiter.is_some()
     }
 
     #[inline]
@@ -174,6 +189,14 @@ impl RateCredit {
         std::mem::take(&mut self.paid_count)
     }
 
+    /// Records that replies of `byte_count` bytes have left before their tokens.
+    pub fn record_unpaced_bytes(&mut self, byte_count: usize) {
+        self.unpaced_bytes += byte_count;
+        if self.unpaced_bytes >= MAX_UNPACED_BYTES {
+            self.max_debt_count.get_or_insert(self.debt_count);
+        }
+    }
+
     /// The command that changes the user finds no token.
     #[inline]
     pub fn consume_token(&mut self) {
@@ -181,32 +204,40 @@ impl RateCredit {
     }
 
     pub fn acquire_tokens(&mut self, request: TokenRequest) -> TokenResult {
-        let TokenRequest { now, debt_time, max_delay, is_expiry } = request;
+        let TokenRequest { now, debt_time, max_delay, is_write, is_expiry } = request;
         let Some((limiter, node_start_time)) = &self.limiter else {
             self.token_count = u64::MAX;
             return TokenResult::Granted;
         };
-        let is_forced = is_expiry && self.expiry_count < MAX_EXPIRY_COUNT;
+        let is_forced = is_expiry && self.forced_expiry_count > 0;
         if self.wait.is_none() {
             // A connection that has used all its tokens probably has a pipeline.
             let (count, delay) =
                 limiter.reserve_tokens(now - *node_start_time, 2 * self.reserved_count);
             if delay > max_delay && !is_forced {
                 limiter.return_tokens(count);
+                if is_write {
+                    self.forced_expiry_count = 0;
+                }
                 return TokenResult::Refused;
             }
             self.reserved_count = count;
             if delay.is_zero() {
-                (self.token_count, self.expiry_count) = (count, 0);
+                (self.token_count, self.forced_expiry_count) = (count, MAX_EXPIRY_COUNT);
                 return TokenResult::Granted;
             }
             self.wait = Some(TokenWait::new(now + delay));
         }
         let is_due = self.allows_debt
             && (self.debt_count > 0 || now >= debt_time)
+            && self.max_debt_count.is_none_or(|count| self.debt_count < count)
             && !is_bug_planted("rate_wait_has_no_limit");
         if (is_due || is_forced) && limiter.try_add_debt(now, is_forced) {
-            self.expiry_count = if is_expiry { self.expiry_count.saturating_add(1) } else { 0 };
+            self.forced_expiry_count = if is_expiry {
+                self.forced_expiry_count.saturating_sub(1)
+            } else {
+                MAX_EXPIRY_COUNT
+            };
             (self.token_count, self.delay_start_time) = (1, None);
             self.debt_count += 1;
             return TokenResult::Granted;
@@ -247,9 +278,12 @@ impl RateCredit {
             self.debt_count -= paid_count;
             self.paid_count += paid_count;
         }
+        if self.debt_count == 0 {
+            (self.unpaced_bytes, self.max_debt_count) = (0, None);
+        }
         if paid_count < self.reserved_count {
             self.token_count += self.reserved_count - paid_count;
-            self.expiry_count = 0;
+            self.forced_expiry_count = MAX_EXPIRY_COUNT;
         }
         self.wait = (self.debt_count > 0).then(|| {
             let (count, delay) = limiter.reserve_tokens(now - *node_start_time, self.debt_count);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tierkv_cache::DiskFaults;
 use tierkv_engine::{Backlog, EngineConfig};
-use tierkv_server::ServerConfig;
+use tierkv_server::{Port, ServerConfig};
 use tokio::time::{Instant, sleep};
 
 use crate::harness::{Deployment, Node, start_single_node, wait_until};
@@ -169,4 +169,34 @@ async fn unflushed_rows_beyond_their_limit_count_toward_the_write_queue() {
     assert_eq!(node.connect().call("SETRANGE a 799999 x").await, ":800000");
     assert!(node.engine.get_write_queue_share() > 0.5);
     wait_until(|| node.engine.get_write_queue_share() == 0.0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn backfill_of_transactions_that_fills_the_client_buffers_fails_no_write() {
+    let server_config = ServerConfig { client_buffer_bytes: 2 << 20, ..ServerConfig::default() };
+    let nodes: [_; 2] = Deployment { server_config, ..Deployment::default() }.start_nodes().await;
+    let replies = join_all((0..24).map(async |prefix| {
+        let commands = (0..50).flat_map(|row| {
+            ["MULTI".into(), format!("SET {prefix}:{row} {:020000}", 0), "EXEC".into()]
+        });
+        nodes[0].connect_to_port(Port::Proxy).run_pipeline(&Vec::from_iter(commands)).await
+    }))
+    .await;
+    assert_eq!(replies.iter().flatten().find(|reply| reply.starts_with('-')), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_transactions_beyond_the_client_buffers_fail_at_exec() {
+    const LIMIT_BYTES: usize = 2 << 20;
+    let config = ServerConfig { client_buffer_bytes: LIMIT_BYTES, ..ServerConfig::default() };
+    let node = start_single_node(config).await;
+    let (mut clients, mut other) =
+        (Vec::from_iter((0..200).map(|_| node.connect())), node.connect());
+    for (index, client) in clients.iter_mut().enumerate() {
+        client.run_pipeline(&["MULTI".into(), format!("SET {index} {:060000}", 0)]).await;
+        assert!(node.server.get_client_buffer_bytes() < LIMIT_BYTES * 5 / 4);
+    }
+    assert!(clients[199].call("EXEC").await.starts_with("-OOM"));
+    assert_eq!(other.call("EXISTS 199").await, ":0");
+    assert_eq!(clients[0].call("EXEC").await, "*[+OK]");
 }

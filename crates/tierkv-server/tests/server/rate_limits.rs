@@ -11,6 +11,7 @@ use crate::access_rules::{connect_as, load_users};
 use crate::harness::{Deployment, Node, wait_until};
 
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(5);
+const DEBT_LIMIT: usize = 32 * 1024;
 
 fn create_deployment() -> Deployment {
     let mut deployment = Deployment::default();
@@ -79,7 +80,6 @@ async fn writes_beyond_the_rate_are_slowed_and_do_not_fail() {
 /// The expiry commands follow the last write that fits the limit on the debt.
 #[tokio::test(start_paused = true)]
 async fn debt_is_limited_but_separates_no_expiry_from_its_write() {
-    const DEBT_LIMIT: usize = 32 * 1024;
     let [node] = create_deployment().start_nodes().await;
     let (mut client, mut other) = (
         connect_as(&node, Port::Proxy, "slow").await,
@@ -317,4 +317,100 @@ async fn draining_node_finishes_a_limited_pipeline() {
     node.server.drain().await;
     let replies = timeout(Duration::from_millis(1), client.receive_replies(100)).await;
     assert_eq!(replies.unwrap()[99], ":100");
+}
+
+/// The user's debt reaches its limit before the last three writes. The client keeps its connection.
+#[tokio::test(start_paused = true)]
+async fn write_beyond_the_debt_limit_undoes_no_later_write() {
+    // The second case evicts the later writes from the table of recent writes. redis-py would have closed.
+    for (library, unrelated_count, expected) in [
+        ("GlidePy", 0, "*[$null $new $1]"),
+        ("other", 20_000, "*[$null $new $null]"),
+        ("redis-py", 20_000, "*[$1 $1 $1]"),
+    ] {
+        for owner_index in 0..2 {
+            let mut deployment = create_deployment();
+            deployment.engine_config.write_queue_bytes = 16 << 20;
+            let nodes: [_; 2] = deployment.start_nodes().await;
+            let key = format!("k{}", nodes[owner_index].find_owned_key());
+            let mut client = connect_as(&nodes[0], Port::Proxy, "slow").await;
+            client.call(&format!("CLIENT SETINFO LIB-NAME {library}")).await;
+            let mut other = connect_as(&nodes[owner_index], Port::Proxy, "free").await;
+            let mut commands = vec![format!("SET {key} 1"); DEBT_LIMIT + 12];
+            commands.extend((1..=3).map(|index| format!("SET {key}{index} 1")));
+            let mut later_writes = vec![format!("DEL {key}1"), format!("SET {key}2 new")];
+            later_writes.extend((0..unrelated_count).map(|index| format!("SET {key}x{index} 1")));
+            let write_later = async {
+                sleep(CLIENT_TIMEOUT).await;
+                other.run_pipeline(&later_writes).await;
+                sleep(Duration::from_secs(30)).await;
+            };
+            tokio::join!(client.send(&commands), write_later);
+            let values = other.call(&format!("MGET {key}1 {key}2 {key}3")).await;
+            assert_eq!(values, expected, "{library}, {owner_index}");
+        }
+    }
+}
+
+/// The input that the node reads ahead lasts less than 1 s at this rate.
+#[tokio::test(start_paused = true)]
+async fn time_in_the_socket_counts_toward_the_wait_of_a_write() {
+    let [node] = create_deployment().start_nodes().await;
+    let mut client = connect_as(&node, Port::Proxy, "fast").await;
+    client.run_pipeline(&["GET k"; 1000]).await;
+    let mut commands = vec![format!("SET k {}", "x".repeat(50_000)); 4000];
+    commands.push("SET klast 1".into());
+    let check_write = async {
+        sleep(Duration::from_secs(3)).await;
+        connect_as(&node, Port::Proxy, "free").await.call("EXISTS klast").await
+    };
+    assert_eq!(tokio::join!(client.run_pipeline(&commands), check_write).1, ":1");
+}
+
+/// Reads alone need no debt. With a write, 32 MiB of replies can leave before their tokens.
+#[tokio::test(start_paused = true)]
+async fn reads_of_large_values_keep_to_the_rate() {
+    const PIPELINE_COUNT: u64 = 20;
+    for (last_command, max_lead_seconds) in [("GET k", 1), ("SET k 1", 60)] {
+        let nodes: [_; 2] = create_deployment().start_nodes().await;
+        for node in &nodes {
+            let key = format!("k{}", node.find_owned_key());
+            let mut other = connect_as(node, Port::Proxy, "free").await;
+            other.call(&format!("SETRANGE {key} 999999 x")).await;
+            let mut client = connect_as(&nodes[0], Port::Proxy, "slow").await;
+            let commands = [vec![format!("GET {key}"); 9], vec![last_command.into()]].concat();
+            let start_time = Instant::now();
+            for _ in 0..PIPELINE_COUNT {
+                client.send(&commands).await;
+                for _ in &commands {
+                    let reply = timeout(CLIENT_TIMEOUT, client.receive()).await.unwrap();
+                    assert!(!reply.starts_with('-'), "{reply}");
+                }
+            }
+            let lead_seconds = (10 * PIPELINE_COUNT).saturating_sub(start_time.elapsed().as_secs());
+            assert!(lead_seconds <= max_lead_seconds, "{last_command}: {lead_seconds} s");
+        }
+    }
+}
+
+/// Each call uses a new connection, as after a timeout.
+#[tokio::test(start_paused = true)]
+async fn expiry_commands_of_refused_writes_take_no_tokens() {
+    let [node] = create_deployment().start_nodes().await;
+    let end_time = Instant::now() + Duration::from_secs(30);
+    let success_counts = join_all((0..20).map(async |_| {
+        let mut success_count = 0;
+        while Instant::now() < end_time {
+            let mut client = connect_as(&node, Port::Proxy, "slow").await;
+            client.send(&["INCR k", "EXPIRE k 100"]).await;
+            for _ in 0..2 {
+                let reply = timeout(2 * CLIENT_TIMEOUT, client.receive()).await.unwrap();
+                success_count += usize::from(reply.starts_with(':'));
+            }
+            sleep(Duration::from_millis(100)).await;
+        }
+        success_count
+    }))
+    .await;
+    assert!((30..45).contains(&success_counts.iter().sum::<usize>()), "{success_counts:?}");
 }

@@ -161,6 +161,9 @@ impl<T: Transport> Connection<T> {
             if !has_more_commands && !owes_replies && !self.is_forwarding() {
                 return Poll::Ready(Ok(Turn::Close));
             }
+            if self.runner.get_stall() == Stall::Input {
+                self.session.limit_idle_transaction();
+            }
             // Warm buffers are kept for the next pipeline while the node has memory to spare.
             self.shrink_buffers(if self.is_memory_scarce() { 0 } else { STREAMING_CAPACITY });
             if !self.poll_timers(context)? {
@@ -181,7 +184,10 @@ impl<T: Transport> Connection<T> {
         if self.pipeline_refusal.is_some() {
             return self.refuse_commands();
         }
-        let Session { reply_gate, worker, .. } = &mut self.session;
+        let Session { reply_gate, rate_credit, worker, .. } = &mut self.session;
+        rate_credit.allows_debt = rate_credit.is_limited()
+            && self.reader.get_arrivals().get_peer_state() == PeerState::Open
+            && (rate_credit.get_debt_count() > 0 || self.reader.may_delay_write());
         reply_gate.update_state(&worker.server.client_memory, self.reservation.get_byte_count());
         let input_bytes = self.get_input_size_bytes();
         let is_contended = self.reader.is_contended() && self.session.proxy.is_some();
@@ -211,8 +217,6 @@ impl<T: Transport> Connection<T> {
     /// Unsent replies delay no command below their limit. On a busy machine, they also wait for a fast reader.
     #[inline]
     fn record_output_state(&mut self) {
-        self.session.rate_credit.allows_debt =
-            self.reader.get_arrivals().get_peer_state() == PeerState::Open;
         let unsent_bytes = self.output.get_unsent_bytes();
         let is_output_full = unsent_bytes > 0
             && unsent_bytes
@@ -362,12 +366,15 @@ impl<T: Transport> Connection<T> {
     /// Releases one reply for each token that has paid a debt. The output had `old_bytes` before the latest replies.
     fn pace_replies(&mut self, old_bytes: usize, paid_count: u64) {
         let limits = get_limits(&self.session, &self.reservation, 0);
-        let Session { replies, rate_credit, worker, .. } = &self.session;
+        let Session { replies, rate_credit, worker, .. } = &mut self.session;
         // A slowed pipeline could outlast the drain, and its client would resend it.
         let debt_count = if worker.server.is_draining() { 0 } else { rate_credit.get_debt_count() };
         let max_count = debt_count.saturating_sub(replies.get_entry_count() as u64);
         self.output.retain_unpaid_replies(old_bytes);
-        self.output.unpaid_replies.release_replies(paid_count, max_count, limits.reply_bytes / 2);
+        self.output.unpaid_replies.release_replies(paid_count, max_count);
+        rate_credit.record_unpaced_bytes(
+            self.output.unpaid_replies.release_excess(limits.reply_bytes / 2),
+        );
     }
 
     fn is_forwarding(&self) -> bool {
