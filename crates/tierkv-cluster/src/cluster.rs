@@ -170,8 +170,9 @@ impl Cluster {
         running.spawn_task(saves);
         let is_start_relayed = membership.announce_start();
         running.spawn_task(ping_unproven_peers(membership.clone(), is_start_relayed));
-        let (is_clock_checked, unpurged) =
-            tokio::join!(biased; check_clock(health), purge_at_start(ownership));
+        let loss_fetch = parts.lost_watches.fetch_losses();
+        let (is_clock_checked, unpurged, ()) =
+            tokio::join!(biased; check_clock(health), purge_at_start(ownership), loss_fetch);
 
         let mut controller = Controller::new(parts.clone());
         controller.apply_view();

@@ -80,6 +80,7 @@ impl PeerService {
             | Body::Reports(_)
             | Body::Commits(_)
             | Body::ConnectVote(_)
+            | Body::LostWatchPage(_)
             | Body::ClearToken(_) => {
                 parts.membership.record_peer_reply();
                 parts.transport.deliver_reply(origin, body);
@@ -131,6 +132,9 @@ impl PeerService {
             Body::LostWatches(list) => {
                 parts.lost_watches.receive_losses(list);
                 return Some(Body::Outcome(true));
+            }
+            Body::FetchLostWatches(index) => {
+                return Some(Body::LostWatchPage(parts.lost_watches.read_page(index)));
             }
             Body::LinkFailure(()) => {
                 parts.membership.link_health.receive_report();

@@ -27,6 +27,17 @@ pub(super) struct Cursor {
     relay_end_index: u64,
 }
 
+impl Cursor {
+    /// Returns a cursor that reads the entries of all nodes from `next_index` on.
+    pub fn from_index(next_index: u64) -> Self {
+        Self { next_index, relay_end_index: u64::MAX }
+    }
+
+    pub fn get_next_index(&self) -> u64 {
+        self.next_index
+    }
+}
+
 #[derive(Default)]
 pub(super) struct LossLog {
     entries: VecDeque<Loss>,

@@ -11,6 +11,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tierkv_format::Position;
+use tierkv_runtime::instrument::is_bug_planted;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
@@ -20,6 +21,9 @@ use crate::transport::{Attempts, Body, LostWatchList, Transport};
 
 const LOSSES_PER_MESSAGE: usize = 100;
 const SEND_ATTEMPTS: Attempts = Attempts::new(2, 50);
+const FETCH_ATTEMPTS: Attempts = Attempts::new(2, 100);
+/// A starting node asks so many peers at a time, because some may have just started too.
+const FETCH_PEER_COUNT: usize = 3;
 /// While a loss is recent, new and silent peers are tried at this interval.
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const ROUND_TIMEOUT: Duration = Duration::from_secs(1);
@@ -124,21 +128,67 @@ impl LostWatches {
             let Some(mut cursor) = self.state.lock().cursors.get(&peer.process_id).copied() else {
                 return;
             };
-            let losses = self.state.lock().log.read_entries(&mut cursor, LOSSES_PER_MESSAGE);
-            let now = Instant::now();
-            let (positions, remaining_ms) = (losses.iter())
-                .map(|loss| (loss.position, (loss.expiry_time - now).as_millis() as u32))
-                .unzip();
-            let body = Body::LostWatches(LostWatchList { positions, remaining_ms });
-            if !losses.is_empty() && self.transport.call(peer, body, SEND_ATTEMPTS).await.is_none()
-            {
+            let list = self.read_losses(&mut cursor);
+            let (loss_count, body) = (list.positions.len(), Body::LostWatches(list));
+            if loss_count > 0 && self.transport.call(peer, body, SEND_ATTEMPTS).await.is_none() {
                 return;
             }
             self.state.lock().cursors.insert(peer.process_id, cursor);
-            if losses.len() < LOSSES_PER_MESSAGE {
+            if loss_count < LOSSES_PER_MESSAGE {
                 return;
             }
         }
+    }
+
+    fn read_losses(&self, cursor: &mut Cursor) -> LostWatchList {
+        let losses = self.state.lock().log.read_entries(cursor, LOSSES_PER_MESSAGE);
+        let now = Instant::now();
+        let (positions, remaining_ms) = (losses.iter())
+            .map(|loss| (loss.position, (loss.expiry_time - now).as_millis() as u32))
+            .unzip();
+        LostWatchList { positions, remaining_ms, next_index: cursor.get_next_index() }
+    }
+
+    pub(crate) fn read_page(&self, index: u64) -> LostWatchList {
+        self.read_losses(&mut Cursor::from_index(index))
+    }
+
+    /// Copies the losses of a peer, for at most one second. A starting node calls it before it accepts
+    /// clients, because those of its former process reconnect before the peers have sent their losses.
+    pub(crate) async fn fetch_losses(&self) {
+        if is_bug_planted("start_fetches_no_lost_watches") {
+            return;
+        }
+        let fetch = async {
+            for round in 0.. {
+                let mut peers = self.membership.list_peers(Member::is_live);
+                peers.sort_by_key(|peer| peer.joined_ms);
+                let asked_peers = (peers.iter().cycle())
+                    .skip(round * FETCH_PEER_COUNT)
+                    .take(peers.len().min(FETCH_PEER_COUNT));
+                let results = join_all(asked_peers.map(|peer| self.fetch_losses_from(peer))).await;
+                if results.is_empty() || results.contains(&true) {
+                    return;
+                }
+            }
+        };
+        let _ = timeout(ROUND_TIMEOUT, fetch).await;
+    }
+
+    /// Returns whether `peer` has sent its whole log.
+    async fn fetch_losses_from(&self, peer: &Arc<Member>) -> bool {
+        let mut index = 0;
+        while let Some(Body::LostWatchPage(list)) =
+            self.transport.call(peer, Body::FetchLostWatches(index), FETCH_ATTEMPTS).await
+        {
+            let is_last_page = list.positions.len() < LOSSES_PER_MESSAGE;
+            index = list.next_index;
+            self.receive_losses(list);
+            if is_last_page {
+                return true;
+            }
+        }
+        false
     }
 
     pub(crate) async fn share_losses(self: Arc<Self>) {

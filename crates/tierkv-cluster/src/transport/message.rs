@@ -49,7 +49,7 @@ pub(crate) struct Message {
     pub sequence: u64,
     #[prost(
         oneof = "Body",
-        tags = "4, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 40, 41, 55, 56, 70, 71, 72, 73, 74, 75, 76, 77, 80, 81, 82, 83"
+        tags = "4, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 40, 41, 55, 56, 70, 71, 72, 73, 74, 75, 76, 77, 78, 79, 80, 81, 82, 83"
     )]
     pub body: Option<Body>,
 }
@@ -127,6 +127,12 @@ pub(crate) enum Body {
     /// The reply to `CheckConnect`: a [`ConnectVote`].
     #[prost(enumeration = "ConnectVote", tag = "77")]
     ConnectVote(i32),
+    /// Asks for the recipient's recent losses of watches, from this index of its log on.
+    #[prost(uint64, tag = "78")]
+    FetchLostWatches(u64),
+    /// The reply to `FetchLostWatches`.
+    #[prost(message, tag = "79")]
+    LostWatchPage(LostWatchList),
     #[prost(message, tag = "80")]
     FetchReports(NamespaceList),
     #[prost(message, tag = "81")]
@@ -174,6 +180,9 @@ pub(crate) struct LostWatchList {
     /// For each position, how much longer the loss counts as recent.
     #[prost(uint32, repeated, tag = "2")]
     pub remaining_ms: Vec<u32>,
+    /// The index in the sender's log after these losses.
+    #[prost(uint64, tag = "3")]
+    pub next_index: u64,
 }
 
 impl From<RequestKind> for Body {

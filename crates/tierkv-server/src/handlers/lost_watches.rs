@@ -32,11 +32,10 @@ const UNDECLARED_ERROR: &str = "ERR this library drops a WATCH when it reconnect
 const SECOND_WATCH_ERROR: &str = "ERR a reconnect would lose the earlier WATCH of this connection; \
     send UNWATCH, and name all keys of a transaction in one WATCH";
 
-/// An `EXEC` that has ended a watch, and is not known to have committed.
+/// An `EXEC` that has ended a watch.
 #[derive(Clone, Copy)]
 struct WatchedExec {
     slot: u16,
-    reply_sequence: u64,
     time: Instant,
 }
 
@@ -88,13 +87,6 @@ impl WatchGuard {
 
     fn get_watched_slot(&self) -> Option<u16> {
         self.positions.first().map(|position| get_position_slot(*position))
-    }
-
-    /// Call it for each `EXEC`, before [`Self::end_watch`].
-    pub fn record_exec(&mut self, reply_sequence: u64) {
-        if let Some(slot) = self.get_watched_slot() {
-            self.last_exec = Some(WatchedExec { slot, reply_sequence, time: Instant::now() });
-        }
     }
 
     pub fn end_watch(&mut self) {
@@ -228,15 +220,12 @@ impl Session {
         })
     }
 
-    /// Call it when all replies have been released. `output` ends with the latest one. A resent `EXEC` whose
-    /// first attempt has committed has lost no watch that matters.
-    #[inline]
-    pub(crate) fn record_last_reply(&mut self, output: &[u8]) {
-        self.watch_guard.last_exec.take_if(|exec| {
-            self.replies.get_last_failure_sequence() != Some(exec.reply_sequence)
-                && !output.ends_with(b"*-1\r\n")
-                && !output.ends_with(b"_\r\n")
-        });
+    /// Call it for each `EXEC`, before its watch ends.
+    pub(super) fn record_exec(&mut self) {
+        if let Some(slot) = self.watch_guard.get_watched_slot() {
+            self.watch_guard.last_exec = Some(WatchedExec { slot, time: Instant::now() });
+            self.replies.uncommitted_exec_sequence = Some(self.replies.get_next_sequence());
+        }
     }
 
     /// Records the open watch of a connection that is closing. W10 covers a declared one, unless its library
@@ -250,11 +239,12 @@ impl Session {
         if is_declared || !guard.resends_transactions {
             return;
         }
-        // Only a further command shows that the client has received the reply.
-        let unconfirmed_exec = guard.last_exec.filter(|exec| {
-            exec.reply_sequence + 1 >= self.replies.get_next_sequence()
-                && exec.time.elapsed() < MAX_REPLY_DELAY
-        });
+        // Only a further command shows that the client has received the reply. A resent `EXEC` whose
+        // first attempt has committed has lost no watch that matters.
+        let is_unconfirmed = (self.replies.uncommitted_exec_sequence)
+            .is_some_and(|sequence| sequence + 1 >= self.replies.get_next_sequence());
+        let unconfirmed_exec =
+            guard.last_exec.filter(|exec| is_unconfirmed && exec.time.elapsed() < MAX_REPLY_DELAY);
         if let Some(slot) = guard.get_watched_slot().or(unconfirmed_exec.map(|exec| exec.slot)) {
             lost_watches.record_next_loss(list_slot_losses(slot));
         }

@@ -187,7 +187,7 @@ impl Session {
         transaction.script.needs_once_element = transaction.script.once.is_some()
             && self.needs_once_element(&transaction.script, has_watch);
         let mut missing_watch = self.find_missing_watch(&transaction.script, transaction.slot);
-        self.watch_guard.record_exec(self.replies.get_next_sequence());
+        self.record_exec();
         // A library may have resent a transaction that has committed. Its request record then answers.
         if transaction.script.once.is_some() && self.is_watch_required() {
             transaction.script.is_lookup_only |= missing_watch.take().is_some();

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use tierkv_runtime::instrument::plant_bug;
 use tierkv_server::{Port, ServerConfig, Users};
 use tokio::time::sleep;
@@ -187,6 +188,24 @@ async fn loss_in_a_graceful_stop_reaches_a_node_that_starts_later() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn starting_node_knows_all_recent_losses_before_its_first_transaction() {
+    for (bug, expected) in [(Some("start_fetches_no_lost_watches"), COMMITTED), (None, "-NOWATCH")]
+    {
+        plant_bug(bug);
+        let deployment = Deployment::default();
+        let [first, _second] = deployment.start_nodes().await;
+        // The losses fill several messages.
+        let keys = Vec::from_iter((0..250).map(|index| format!("{{tag}}{index}")));
+        drop(connect_with(&first, Port::Proxy, &[&format!("WATCH {}", keys.join(" "))]).await);
+        sleep(PROPAGATION_TIME).await;
+        let later = deployment.start_node(2).await;
+        let mut clients = Vec::from_iter(keys.iter().map(|_| later.connect_to_port(Port::Proxy)));
+        let transactions = clients.iter_mut().zip(&keys);
+        join_all(transactions.map(|(client, key)| check_transaction(client, key, expected))).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn cluster_client_of_redis_py_7_is_refused_once_after_a_crash() {
     for (has_crashed, version, first_reply) in
         [(true, 7, "-NOWATCH"), (true, 8, COMMITTED), (false, 7, COMMITTED)]
@@ -288,6 +307,25 @@ async fn close_after_an_exec_refuses_the_slot_only_if_that_has_not_committed() {
         check_transaction(&mut other, "{b}2", COMMITTED).await;
         check_transaction(&mut other, "{a}2", expected).await;
         check_transaction(&mut other, "{a}2", COMMITTED).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn committed_exec_whose_reply_ends_like_a_null_is_no_lost_watch() {
+    let [node, owner] = Deployment::default().start_nodes().await;
+    let library = ["CLIENT SETINFO LIB-NAME redis-py", "CLIENT SETINFO LIB-VER 7.4.0"];
+    let mut other = connect_with(&node, Port::Shard, &library).await;
+    for key in [node.find_owned_key(), owner.find_owned_key()] {
+        for (hello, last_command) in [("HELLO 2", "GET {}"), ("HELLO 3", "SET {} 1 NX")] {
+            let mut client = connect_with(&node, Port::Shard, &library).await;
+            client.call(hello).await;
+            let commands = ["WATCH {}", "MULTI", "SET {} value_", last_command, "EXEC"];
+            let replies = client.run_pipeline(&commands.map(|text| text.replace("{}", &key))).await;
+            assert!(replies[4].starts_with("*[+OK"), "{replies:?}");
+            drop(client);
+            sleep(PROPAGATION_TIME).await;
+            check_transaction(&mut other, &key, COMMITTED).await;
+        }
     }
 }
 

@@ -73,6 +73,8 @@ pub(crate) struct ReplyQueue {
     pub(super) last_overdue_time: Option<Instant>,
     last_indeterminate_sequence: Option<u64>,
     last_failure_sequence: Option<u64>,
+    /// The latest `EXEC` that has ended a watch, until the release of a reply that shows its commit (W11).
+    pub uncommitted_exec_sequence: Option<u64>,
     /// The sequence number after the latest `INDETERMINATE` and the failures that directly follow it.
     failure_end_sequence: Option<u64>,
     write_reply_time: Option<Instant>,

@@ -49,8 +49,12 @@ impl ReplyQueue {
             let end_sequence = batch.end_sequence;
             recorder.select_batch(batch.start_time);
             if batch.is_confirmed() && !self.redirects.has_repetitions() {
+                let exec_sequence = (self.uncommitted_exec_sequence)
+                    .filter(|sequence| *sequence >= self.get_first_sequence());
+                let inspected_sequence =
+                    self.audit_events.get_first_sequence().min(exec_sequence.unwrap_or(u64::MAX));
                 self.entries.release_plain_prefix(
-                    end_sequence.min(self.audit_events.get_first_sequence()),
+                    end_sequence.min(inspected_sequence),
                     output,
                     &mut recorder,
                     &worker.buffer_pool,
@@ -113,6 +117,11 @@ impl ReplyQueue {
         }
         self.entries.remove_first(|reply| {
             self.audit_events.record_reply(sequence, reply, failure.as_ref());
+            self.uncommitted_exec_sequence.take_if(|exec_sequence| {
+                *exec_sequence == sequence
+                    && failure.is_none()
+                    && matches!(reply, [b'*', b'0'..=b'9', ..])
+            });
             match failure {
                 None => output.buffer.extend_from_slice(reply),
                 Some(failure) => ReplyWriter::new(&mut output.buffer, Protocol::Resp2)

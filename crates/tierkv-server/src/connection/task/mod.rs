@@ -144,11 +144,6 @@ impl<T: Transport> Connection<T> {
             let has_write = self.session.write_gate.has_unanswered_write(&self.session.replies);
             let old_output_bytes = self.output.get_queue().get_length();
             has_progress |= self.release_replies();
-            if self.output.get_queue().get_length() > old_output_bytes
-                && self.session.replies.is_empty()
-            {
-                self.session.record_last_reply(self.output.get_queue().get_bytes());
-            }
             self.retain_probe_bytes(old_output_bytes);
             has_progress |= !self.try_withhold_output(has_write) && self.poll_output(context);
             if has_progress {
