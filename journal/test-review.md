@@ -202,7 +202,6 @@ Independent model reviewers judged these later changes **weaker**, and they are 
 | Test | Change |
 |---|---|
 | `test_node_without_peer_tcp_fails_over_promptly` | 3 s instead of 2 s. A test on simulated time has the 2 s |
-| The test of a relayed link | It ignores failures for 7 s |
 | Replica seeds | Up to 1,000 instead of 90 may reach the rare paths |
 | `planned_move_waits_*` | Its writes start 1 s later. The former timing is [an expected failure](bugs/planned-move-misses-early-rows.md) |
 | Short scripts in one transaction | They share 3 s instead of 0.5 s |

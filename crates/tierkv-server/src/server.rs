@@ -215,7 +215,13 @@ impl Server {
         let config = &self.config;
         let timeout =
             config.drain_timeout + 2 * (config.write_timeout.get() + config.hold_timeout.get());
-        if tokio::time::timeout(timeout, self.connections.wait()).await.is_err() {
+        let (result, _) = tokio::join!(
+            biased;
+            tokio::time::timeout(timeout, self.connections.wait()),
+            // A watch can hold a replaced link for longer.
+            tokio::time::timeout(2 * config.write_timeout.get(), self.links.wait_for_relays()),
+        );
+        if result.is_err() {
             let connection_count = self.connections.len();
             tracing::warn!(connection_count, "closing connections that have unread replies");
         }

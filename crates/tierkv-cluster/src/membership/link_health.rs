@@ -1,7 +1,6 @@
 //! Reports of failed peer links, which `health::link_check` acts on.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -12,7 +11,7 @@ use tierkv_runtime::TaskClass;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use super::link_support::{LinkPeer, LinkSupport};
+use super::link_support::{LinkIdentity, LinkPeer, LinkSupport};
 use super::member::NodeState;
 use crate::hash::NodeKey;
 use crate::transport::{Attempts, Body};
@@ -21,21 +20,17 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// Two reports within this time make a peer appear in the statistics.
 const REPORT_LIFETIME: Duration = Duration::from_secs(6);
 
-/// A link is relayed only after failures for this long, because it stays relayed when the path works again.
-const RELAY_DELAY: Duration = Duration::from_secs(4);
-
 /// Returns whether a new link to the peer carries a request and its response, within 2 s.
 pub type LinkProber = Box<dyn Fn(LinkPeer) -> BoxFuture<'static, bool> + Send + Sync>;
 
 struct SentReport {
     time: Instant,
-    /// The first of the reports that followed each other within [`REPORT_LIFETIME`].
-    first_time: Instant,
+    is_repeated: bool,
 }
 
 impl SentReport {
     fn is_lasting(&self) -> bool {
-        self.time > self.first_time && self.time.elapsed() < REPORT_LIFETIME
+        self.is_repeated && self.time.elapsed() < REPORT_LIFETIME
     }
 }
 
@@ -74,7 +69,7 @@ impl LinkSupport<'_> {
         if previous_time.is_some_and(|previous_time| time < previous_time + REPORT_INTERVAL) {
             return;
         }
-        reports.entry(member.key).or_insert(SentReport { time, first_time: time }).time = time;
+        reports.insert(member.key, SentReport { time, is_repeated: previous_time.is_some() });
         let transport = self.0.transport.clone();
         self.0.node.env.spawn_detached(TaskClass::Control, async move {
             transport.call(&member, Body::LinkFailure(()), Attempts::new(3, 300)).await;
@@ -92,20 +87,20 @@ impl LinkSupport<'_> {
         reports.get(&peer.identity.node_key).is_some_and(SentReport::is_lasting)
     }
 
-    /// Returns the peer address of a random active node that may relay a link to `peer`, if its failures have lasted.
-    pub fn choose_relay(self, peer: LinkPeer) -> Option<SocketAddr> {
-        let first_time =
-            self.0.link_health.sent_reports.lock().get(&peer.identity.node_key)?.first_time;
-        if first_time.elapsed() < RELAY_DELAY {
-            return None;
-        }
+    /// Returns a random active node that may relay a link to `peer`.
+    pub fn choose_relay(self, peer: LinkPeer) -> Option<LinkPeer> {
         let mut relays = self.0.list_peers(|other| {
             other.is_live()
                 && other.state == NodeState::Active
                 && other.key != peer.identity.node_key
         });
         relays.retain(|relay| !self.has_repeated_failures(self.create_link_peer(relay)));
-        self.0.node.sample(relays, 1).pop().map(|relay| relay.peer_address)
+        self.0.node.sample(relays, 1).pop().map(|relay| self.create_link_peer(&relay))
+    }
+
+    /// Returns whether the process is live, and has not begun to stop.
+    pub fn keeps_running(self, identity: LinkIdentity) -> bool {
+        self.find_live_member(identity).is_some_and(|member| member.state != NodeState::Draining)
     }
 
     /// Lists the IDs of the live nodes to which this node's links keep failing.

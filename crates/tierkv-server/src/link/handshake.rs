@@ -56,16 +56,18 @@ async fn read_message<M: prost::Message + Default>(
     Ok(M::decode(&bytes[..])?)
 }
 
+/// The last result is the link's relay.
 pub(super) async fn connect_link(
     server: &Server,
     link_id: u64,
     version: LinkVersion,
     peer: LinkPeer,
     path: LinkPath,
-) -> io::Result<(PeerStream, Connection, OffsetEstimator)> {
+) -> io::Result<(PeerStream, Connection, OffsetEstimator, Option<LinkIdentity>)> {
     let support = server.cluster.get_link_support();
     let (connector, _) = support.get_tls_configs(peer.key_version)?;
-    let mut stream = timeout(CONNECT_TIMEOUT, connect_to_peer(support, peer, path)).await??;
+    let (mut stream, relay) =
+        timeout(CONNECT_TIMEOUT, connect_to_peer(support, peer, path)).await??;
     let handshake = async {
         stream.write_u8(peer.key_version).await?;
         let mut stream = connector.connect(peer.address.ip().into(), stream).await?;
@@ -76,7 +78,7 @@ pub(super) async fn connect_link(
         let heartbeat: ResponseTrailer = read_message(&mut stream).await?;
         let clock = OffsetEstimator::new(send_ns, heartbeat.time_ns, read_clock(server.start_time));
         let (stream, session) = stream.into_inner();
-        Ok((stream, session.into(), clock))
+        Ok((stream, session.into(), clock, relay))
     };
     timeout(HANDSHAKE_TIMEOUT, handshake).await?
 }

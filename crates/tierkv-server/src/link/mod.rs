@@ -17,6 +17,7 @@ mod outbound;
 mod outbound_end;
 mod probe;
 mod relay;
+mod replacement;
 mod table;
 
 use std::collections::BTreeMap;
@@ -74,6 +75,11 @@ impl LinkState {
 
     pub fn record_epoch(&self, namespace: NamespaceId, epoch: u64) {
         self.epochs[usize::from(namespace)].fetch_max(epoch, Ordering::AcqRel);
+    }
+
+    /// Returns once the entry nodes have closed the links that this node relays. It then relays no more.
+    pub async fn wait_for_relays(&self) {
+        self.relay_permits.acquire_all().await;
     }
 
     pub fn count_inbound_links(&self) -> usize {

@@ -1,6 +1,7 @@
 //! The entry node's handle of a link, which the connections of one thread share.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -83,6 +84,7 @@ pub(crate) struct Link {
     pub(super) creation_time: Instant,
     pub(super) waker: Arc<LinkWaker>,
     clock_origin: Instant,
+    is_replaced: AtomicBool,
     state: Mutex<OutboundState>,
 }
 
@@ -105,6 +107,7 @@ impl Link {
             creation_time,
             waker,
             clock_origin: worker.server.start_time,
+            is_replaced: AtomicBool::new(false),
             state: Mutex::new(OutboundState {
                 phase: Phase::Connecting { deadline, frames: Vec::new() },
                 output: FrameQueue::new(version, worker),
@@ -193,6 +196,16 @@ impl Link {
 
     pub fn is_closed(&self) -> bool {
         matches!(self.state.lock().phase, Phase::Closed)
+    }
+
+    /// Returns whether new commands must use another link. This one still answers its requests.
+    #[inline]
+    pub fn is_replaced(&self) -> bool {
+        self.is_replaced.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn mark_replaced(&self) {
+        self.is_replaced.store(true, Ordering::Relaxed);
     }
 
     /// Returns until when a request may wait for the connection, or `None` once that is established.

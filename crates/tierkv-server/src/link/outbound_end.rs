@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::task::Context;
 use std::time::Duration;
 
-use tierkv_cluster::LinkPeer;
+use tierkv_cluster::{LinkIdentity, LinkPeer};
 use tierkv_runtime::instrument::record_probe;
 use tokio::time::{Instant, timeout_at};
 
@@ -25,8 +25,8 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
 const DELAY_REPORT_TIME: Duration = Duration::from_millis(500);
 /// A link closes after this long without a request, unless a connection holds it for a watch.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-/// The references of the link table and of this end.
-const IDLE_REFERENCE_COUNT: usize = 2;
+/// The same for a replaced link. The notice that releases its last watch is sent meanwhile.
+const REPLACED_IDLE_TIMEOUT: Duration = CHECK_INTERVAL.saturating_mul(2);
 
 pub(super) struct OutboundEnd {
     server: Arc<Server>,
@@ -59,13 +59,13 @@ impl OutboundEnd {
         }
     }
 
-    /// Runs the handshake, and then gives the link to the driver.
-    pub async fn establish_link(self, path: LinkPath) {
+    /// Runs the handshake, and then gives the link to the driver. Returns the relay of an established link.
+    pub async fn establish_link(self, path: LinkPath) -> Option<LinkIdentity> {
         let (server, link) = (self.server.clone(), self.link.clone());
         let mut connection =
             Box::pin(connect_link(&server, link.id, link.version, self.peer, path));
         let result = loop {
-            let Some(deadline) = link.get_connect_deadline() else { return };
+            let deadline = link.get_connect_deadline()?;
             let check_time = deadline.min(Instant::now() + CHECK_INTERVAL);
             match (timeout_at(check_time, &mut connection).await, self.check_peer()) {
                 (Ok(result), _) => break result,
@@ -78,12 +78,16 @@ impl OutboundEnd {
             }
         };
         match result {
-            Ok((stream, session, clock)) => {
+            Ok((stream, session, clock, relay)) => {
                 link.finish_handshake(clock);
                 let end = LinkEnd::Outbound(self);
                 link.waker.attach_link(EstablishedLink { stream, session, end });
+                relay
             }
-            Err(error) => self.record_failure(&error),
+            Err(error) => {
+                self.record_failure(&error);
+                None
+            }
         }
     }
 
@@ -111,9 +115,14 @@ impl OutboundEnd {
     pub fn check_timeouts(&mut self) -> io::Result<()> {
         self.check_peer()?;
         let (request_count, unanswered_count) = self.link.count_requests();
+        // This end has one reference, and the link table another until it replaces the link.
+        let (idle_reference_count, idle_timeout) = match self.link.is_replaced() {
+            true => (1, REPLACED_IDLE_TIMEOUT),
+            false => (2, IDLE_TIMEOUT),
+        };
         let is_idle = std::mem::replace(&mut self.request_count, request_count) == request_count
             && unanswered_count == 0
-            && Arc::strong_count(&self.link) <= IDLE_REFERENCE_COUNT;
+            && Arc::strong_count(&self.link) <= idle_reference_count;
         let extend_if = |condition, duration| match condition {
             true => duration + CHECK_INTERVAL,
             false => Duration::ZERO,
@@ -128,7 +137,7 @@ impl OutboundEnd {
             || self.duration_since_input > 2 * IDLE_HEARTBEAT_INTERVAL
         {
             return Err(io::ErrorKind::TimedOut.into());
-        } else if self.idle_duration >= IDLE_TIMEOUT {
+        } else if self.idle_duration >= idle_timeout {
             record_probe("server.idle_link_closed");
             self.link.close();
         }

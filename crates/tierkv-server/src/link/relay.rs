@@ -6,7 +6,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tierkv_cluster::{LinkPeer, LinkSupport, PeerStream};
+use tierkv_cluster::{LinkIdentity, LinkPeer, LinkSupport, PeerStream};
 use tierkv_runtime::TaskClass;
 use tierkv_runtime::instrument::record_probe;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, split};
@@ -41,32 +41,40 @@ impl Default for RelayPermits {
     }
 }
 
-/// Returns a stream to `peer`. The caller bounds the wait.
+impl RelayPermits {
+    pub async fn acquire_all(&self) {
+        if self.0.acquire_many(MAX_RELAY_COUNT as u32).await.is_ok() {
+            self.0.close();
+        }
+    }
+}
+
+/// Returns a stream to `peer`, and its relay. The caller bounds the wait.
 pub(super) async fn connect_to_peer(
     support: LinkSupport<'_>,
     peer: LinkPeer,
     path: LinkPath,
-) -> io::Result<PeerStream> {
+) -> io::Result<(PeerStream, Option<LinkIdentity>)> {
     let mut direct = Box::pin(support.connect_stream(peer.address));
     if path == LinkPath::Direct {
-        return direct.await;
+        return Ok((direct.await?, None));
     }
     let error = match timeout(DIRECT_CONNECT_TIMEOUT, &mut direct).await {
         // A first refusal usually means that the process has exited.
         Ok(Err(error)) if support.has_repeated_failures(peer) => Some(error),
-        Ok(result) => return result,
+        Ok(result) => return Ok((result?, None)),
         Err(_) => None,
     };
     support.report_failure(peer);
-    let Some(relay_address) = support.choose_relay(peer) else {
-        return if let Some(error) = error { Err(error) } else { direct.await };
+    let Some(relay) = support.choose_relay(peer) else {
+        return if let Some(error) = error { Err(error) } else { Ok((direct.await?, None)) };
     };
     drop(direct);
     record_probe("server.link_relayed");
-    let mut stream = support.connect_stream(relay_address).await?;
+    let mut stream = support.connect_stream(relay.address).await?;
     stream.write_u8(RELAY_REQUEST).await?;
     stream.write_u64(peer.identity.node_key).await?;
-    Ok(stream)
+    Ok((stream, Some(relay.identity)))
 }
 
 /// Connects `inbound` to the live member that it names. That closes it unless the sender authenticates itself.

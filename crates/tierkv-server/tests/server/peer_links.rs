@@ -95,7 +95,6 @@ async fn third_node_relays_the_commands_of_a_broken_path() {
     let nodes: [Node; 3] = deployment.start_nodes().await;
     block_connections(&deployment, &nodes[0], &nodes[1]);
     let mut client = nodes[0].connect_to_port(Port::Proxy);
-    count_failed_fetches(&mut client, Duration::from_secs(7)).await;
     assert_eq!(client.call(&format!("SET {} 1", nodes[1].find_owned_key())).await, "+OK");
     assert_eq!(count_failed_fetches(&mut client, Duration::from_secs(30)).await, 0);
     assert!(nodes.iter().all(|node| !node.cluster.get_statistics().is_slow));
@@ -122,20 +121,92 @@ async fn end_of_a_fault_of_all_connections_ejects_no_node() {
     }
 }
 
-/// Known issue: journal/bugs/broken-peer-path-fails-commands.md
+/// Keeps 20 increments of `key` in flight until `end` finishes. Returns the replies other than the next count.
+async fn collect_failed_increments(entry: &Node, key: &str, end: impl Future) -> Vec<String> {
+    let (mut client, write) = (entry.connect_to_port(Port::Proxy), format!("INCR {key}"));
+    let (mut failures, mut count) = (Vec::new(), 0);
+    let send_increments = async {
+        client.send(&[write.as_str(); 20]).await;
+        loop {
+            match client.receive().await {
+                reply if reply == format!(":{}", count + 1) => count += 1,
+                reply => failures.push(reply),
+            }
+            sleep(Duration::from_millis(1)).await;
+            client.send(&[&write]).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        _ = end => {}
+        () = send_increments => {}
+    }
+    assert!(count > 100, "{count} increments, {failures:?}");
+    failures
+}
+
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the link still uses its relay")]
-async fn known_bug_busy_link_leaves_its_relay_once_the_path_works() {
+async fn busy_link_leaves_its_relay_once_the_path_works() {
     let deployment = Deployment::default();
-    let nodes: [Node; 3] = deployment.start_nodes().await;
-    block_connections(&deployment, &nodes[0], &nodes[1]);
-    let mut client = nodes[0].connect_to_port(Port::Proxy);
-    count_failed_fetches(&mut client, Duration::from_secs(10)).await;
+    let [entry, owner, relay] = deployment.start_nodes().await;
+    block_connections(&deployment, &entry, &owner);
+    let run_faults = async {
+        sleep(Duration::from_secs(10)).await;
+        deployment.network.heal();
+        sleep(Duration::from_secs(2)).await;
+        assert_eq!(owner.server.get_statistics().inbound_peer_links, 1);
+        block_connections(&deployment, &entry, &relay);
+        sleep(Duration::from_secs(5)).await;
+    };
+    let failures = collect_failed_increments(&entry, &owner.find_owned_key(), run_faults).await;
+    assert_eq!(failures, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn watch_on_a_replaced_link_aborts_its_transaction() {
+    let deployment = Deployment::default();
+    let [entry, owner, _relay] = deployment.start_nodes().await;
+    block_connections(&deployment, &entry, &owner);
+    let (mut client, key) = (entry.connect_to_port(Port::Proxy), owner.find_owned_key());
+    let (watch, write) = (format!("WATCH {key}"), format!("INCR {key}"));
+    assert_eq!(client.call(&watch).await, "+OK");
     deployment.network.heal();
-    count_failed_fetches(&mut client, Duration::from_secs(30)).await;
-    block_connections(&deployment, &nodes[0], &nodes[2]);
-    let reply = client.call(&format!("SET {} 1", nodes[1].find_owned_key())).await;
-    assert_eq!(reply, "+OK", "the link still uses its relay");
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(owner.connect().call(&write).await, ":1");
+    client.check_pipeline(&[("MULTI", "+OK"), (&write, "+QUEUED"), ("EXEC", "*null")]).await;
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(owner.server.get_statistics().inbound_peer_links, 1);
+    // The end of that link has reported no lost watch.
+    client.check_pipeline(&[("MULTI", "+OK"), (&write, "+QUEUED"), ("EXEC", "*[:2]")]).await;
+}
+
+/// Stops the only relay of a path that stays broken, and returns the failed writes on that path.
+async fn stop_relay_of_broken_path(has_other_relay: bool) -> Vec<String> {
+    let mut deployment = Deployment::default();
+    deployment.server_config.shutdown_delay = Duration::ZERO.into();
+    let [entry, owner, relay] = deployment.start_nodes().await;
+    block_connections(&deployment, &entry, &owner);
+    let stop_relay = async {
+        sleep(Duration::from_secs(5)).await;
+        let _other_relay = match has_other_relay {
+            true => Some(deployment.start_node(3).await),
+            false => None,
+        };
+        sleep(Duration::from_secs(1)).await;
+        relay.cluster.shut_down().await;
+        relay.server.drain().await;
+        block_connections(&deployment, &entry, &relay);
+        sleep(Duration::from_secs(5)).await;
+    };
+    collect_failed_increments(&entry, &owner.find_owned_key(), stop_relay).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn stop_of_a_relay_leaves_no_write_indeterminate() {
+    assert_eq!(stop_relay_of_broken_path(true).await, [""; 0]);
+    let failures = stop_relay_of_broken_path(false).await;
+    assert!(!failures.is_empty());
+    assert!(failures.iter().all(|reply| reply.starts_with("-UNAVAILABLE")), "{failures:?}");
 }
 
 /// Known issue: journal/bugs/broken-peer-path-fails-commands.md

@@ -62,7 +62,7 @@ impl NodeEnvironment<'_> {
             None => cached
                 .link
                 .upgrade()
-                .filter(|link| !link.is_closed())
+                .filter(|link| !link.is_closed() && !link.is_replaced())
                 .map(|link| self.use_link(link)),
         }
     }
