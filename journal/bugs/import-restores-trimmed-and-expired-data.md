@@ -3,7 +3,7 @@
 - ID: N8
 - State: fixed, except for a value that was written again
 - Found by: a review of the manual
-- Test: `import_of_own_export_brings_back_nothing_that_was_trimmed_or_has_expired` in `crates/tierkv/tests/process/bulk/collections.rs`
+- Test: `import_of_own_export_brings_back_nothing_that_was_trimmed_or_has_expired` in `crates/tierkv/tests/process/bulk/collections.rs`; `row_of_an_own_export_restores_no_data_that_has_expired_or_will` in `crates/tierkv-server/tests/server/import.rs`; the model `ended data`
 
 ## Symptom
 

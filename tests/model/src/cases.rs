@@ -249,6 +249,11 @@ pub fn list_cases() -> Vec<Case> {
         crate::tracked_imports::TrackedImports,
         crate::tracked_imports::DEFECTS,
     ));
+    cases.extend(list_small_cases(
+        "ended data",
+        crate::ended_data::EndedData,
+        crate::ended_data::DEFECTS,
+    ));
     cases.extend(list_small_cases("ingest", crate::ingest::Ingest, crate::ingest::DEFECTS));
     cases.extend(list_small_cases(
         "erase blocks",

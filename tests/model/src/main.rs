@@ -17,6 +17,7 @@ mod coverage;
 mod damage;
 mod delete_holds;
 mod edits;
+mod ended_data;
 mod entry_reads;
 mod erase_blocks;
 mod following_logs;

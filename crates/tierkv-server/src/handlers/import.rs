@@ -11,6 +11,7 @@ use tierkv_format::collection::CollectionView;
 use tierkv_format::hash::HashView;
 use tierkv_format::ledger::MIRROR_IDS;
 use tierkv_format::{Expiry, KeyHasher, RecordKind, RecordRef};
+use tierkv_runtime::instrument::is_bug_planted;
 
 use super::write::TransactionKeyspace;
 use crate::connection::Request;
@@ -123,6 +124,7 @@ fn import_row(
         (RowFilter::Keep { dropped_indexes }, None) => {
             if row.must_keep_ended_data()
                 && keyspace.transaction.is_own_export(source)
+                && !is_bug_planted("import_restores_ended_data")
                 && row.has_ended_data(keyspace, &dropped_indexes)?
             {
                 return Ok(ImportOutcome::Unmerged);

@@ -536,3 +536,32 @@ async fn only_restoreerased_writes_an_erased_key_and_it_undoes_no_other_deletion
     ];
     client.check_pipeline(&steps).await;
 }
+
+/// Returns the replies to reads of three keys, after `changes` and the import of their own export.
+async fn import_own_export(changes: &[&str]) -> Vec<String> {
+    let node = start_single_node(ServerConfig::default()).await;
+    let (mut client, slot) = (node.connect(), tierkv_format::get_slot(b"k"));
+    client.run_pipeline(&["SET {k}1 v", "SET {k}2 v", "HSET {k}3 a v b v"]).await;
+    let source_ms = wait_for_source_time(&mut client).await;
+    let generation = client.call(&format!("TIERKV GENERATION {slot} 1")).await;
+    let branch_id = generation.trim_end_matches(']').split(" :").nth(3).unwrap();
+    client.run_pipeline(changes).await;
+    sleep(Duration::from_secs(2)).await;
+    for (key, row) in [("{k}1", "STRING v"), ("{k}2", "STRING v"), ("{k}3", "MERGE a v b v")] {
+        let import = format!("IMPORT {key} {source_ms} BATCH 1 BRANCH {branch_id} {row}");
+        assert!(client.call(&import).await.starts_with(':'));
+    }
+    sleep(Duration::from_secs(10)).await;
+    client.run_pipeline(&["GET {k}1", "GET {k}2", "HGET {k}3 a"]).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn row_of_an_own_export_restores_no_data_that_has_expired_or_will() {
+    assert_eq!(import_own_export(&["SET {k}1 w", "SET {k}2 w", "HSET {k}3 a w"]).await, ["$v"; 3]);
+    let expiries = ["EXPIRE {k}1 1", "EXPIRE {k}2 10", "HEXPIRE {k}3 1 FIELDS 1 a"];
+    assert_eq!(import_own_export(&expiries).await, ["$null"; 3]);
+    if cfg!(debug_assertions) {
+        tierkv_runtime::instrument::plant_bug(Some("import_restores_ended_data"));
+        assert_eq!(import_own_export(&expiries).await, ["$v"; 3]);
+    }
+}
