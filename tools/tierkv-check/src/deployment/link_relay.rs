@@ -10,6 +10,7 @@ use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 
 use super::PeerNetwork;
+use super::socket_lookup::find_tcp_inode;
 
 const RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -37,14 +38,9 @@ async fn relay_link(
     mut inbound: TcpStream,
     destination: SocketAddr,
 ) -> io::Result<()> {
-    let (addresses, lookup_network) =
-        ((inbound.peer_addr()?, inbound.local_addr()?), network.clone());
-    let find_sender = move || {
-        let mut sockets = procfs::net::tcp().ok()?.into_iter();
-        let socket =
-            sockets.find(|socket| (socket.local_address, socket.remote_address) == addresses)?;
-        lookup_network.find_socket_holder(&[socket.inode])
-    };
+    let (source, target, lookup_network) =
+        (inbound.peer_addr()?, inbound.local_addr()?, network.clone());
+    let find_sender = move || lookup_network.find_socket_holder(&[find_tcp_inode(source, target)?]);
     let (sender, _) =
         tokio::task::spawn_blocking(find_sender).await?.ok_or(io::ErrorKind::NotFound)?;
     let mut outbound = TcpStream::connect(destination).await?;

@@ -3,6 +3,7 @@
 mod crash_point;
 mod datagram_relay;
 mod link_relay;
+mod socket_lookup;
 mod stream_relay;
 
 use std::net::SocketAddr;
