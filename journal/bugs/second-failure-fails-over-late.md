@@ -1,18 +1,32 @@
-# A failover can take up to 4 s, above all just after another node's return
+# A failover took up to 4 s, above all just after another node's return
 
 - ID: 0.3/second-failure
-- State: open
+- State: fixed
 - Found by: the project's own fault scenario
-- Test: the expected failures `known_bug_failover_and_rolling_restart_meet_their_limits*` in `crates/tierkv/tests/check.rs`, which may also pass
+- Test: `crates/tierkv-cluster/tests/cluster/consecutive_failures.rs`; the unit test in `tools/tierkv-check/src/deployment/socket_lookup.rs`; `failover_and_rolling_restart_meet_their_limits*` in `crates/tierkv/tests/check.rs`
 
 ## Symptom
 
-In two of three runs of `tierkv check --scenario failover`, a pause or isolation took 2.6 to 4.1 s to fail over. In the run that was examined, each began 3 s after another node had returned, and before that node had its namespaces back. No answer was wrong.
+In two of three runs of `tierkv check --scenario failover`, a pause or isolation took 2.6 to 4.1 s to fail over. No answer was wrong.
 
 ## Cause
 
-Not traced. A node delays its claim of a namespace that it has just lost, and a planned move was in progress. Whether the fixes after 0.3.0 made this more frequent is not known.
+There were two.
+
+The check starved the nodes. To find the sender of each peer connection, its relay read `/proc/net/tcp`, which took 23 ms on an idle machine, and longer with more sockets.
+In a profile, the check's threads took 3 to 4.8 of 6 cores for about a second in each fault. The nodes' event loops then waited 90% of the time, so each store request of a takeover took several times as long.
+The [votes on connections](slow-failover-without-peer-tcp.md) have added connections since 0.3.0; their share was not measured.
+
+A node that had lost a namespace did not claim it again for 1 s, which doubles up to 8 s, even if the new owner had failed meanwhile. 0.3.0 has that delay too.
+On simulated time, it caused the slowest of 720 failovers in the scenario's fault sequence (1.5 s), and over 3 s after three losses in a row.
 
 ## Fix
 
-None yet. A variant of the scenario that waited for convergence between its faults still took up to 2.8 s in one of two runs, on a busy machine. So the upload that [each activation has gained](overwritten-activation-leaves-owner-unrevoked.md) may contribute.
+The relay asks the kernel for that one socket. The scenario's faults, load and limit are unchanged.
+
+The delay lets a claimant activate, and keeps two sides of a partition from competing. So it now ends once the new owner answers that it serves.
+
+## Cost
+
+None was seen. A failover still needs about 0.5 s for the detection, and 0.45 s for store requests in sequence. With 2.5 times the latency of the `s3` profile, 6% of the simulated ones took over 2 s.
+So did real ones while the hypervisor took half of the CPU time.

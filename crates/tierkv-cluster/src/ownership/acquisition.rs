@@ -232,6 +232,10 @@ impl NamespaceManager {
                             handover::watch_read_only_owner(&self.ownership, namespace, member);
                     }
                     (Some(report), Some(member)) if report.is_serving => {
+                        // The claimant has activated and is reachable, so its failure needs no delay.
+                        if !is_bug_planted("reclaim_delay_outlasts_contact") {
+                            self.earliest_claim_time = Instant::now();
+                        }
                         let cache = ForeignCache::new(
                             ownership.node.engine.clone(),
                             namespace,

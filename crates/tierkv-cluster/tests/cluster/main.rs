@@ -3,6 +3,7 @@
 mod cells;
 mod client;
 mod clock;
+mod consecutive_failures;
 mod erasure;
 mod expiry;
 mod failover;
