@@ -22,7 +22,7 @@ Repairs and promotions fork the history on purpose. A later start of the ledger'
 
 A tester found two flaws in the first version. Another drop on the copy reused the lost drop's number, so the commit now names the drop's job.
 And a spare machine that had once tested a copy stopped the whole cluster when it joined. A node that has no registration now does not start if the heads lack a commit that it saved at another location, and its error names both causes.
-Discarding those commits was tried first. It revived keys, because a node that joined after a restored copy was taken looks the same. While such nodes do not start, the others keep serving that copy.
+Discarding those commits was tried first. It revived keys, because a node that joined after a restored copy was taken looks the same. The registrations now [tell most such nodes apart](old-copy-at-another-location-is-served.md).
 
 Waiting for every registered node before a claim was rejected, because one dead node would block the cluster.
 
@@ -30,7 +30,7 @@ Waiting for every registered node before a claim was rejected, because one dead 
 
 - A busy owner gets a datagram from each witness twice a second. An idle one gets none.
 - Writes that the old copy took become unavailable. They count as remembered commits too, so the current bucket then needs `repair --accept-rollback`.
-- A cache directory that [has served a copy](rollback-guard-shared-with-copy.md), and returns under a registered node ID after all other nodes have restarted, now stops the original's running owners, whatever their sequences. A restore to another bucket leaves the same disks and objects, so no rule can tell the two apart.
+- A cache directory that [has served a copy](rollback-guard-shared-with-copy.md), and returns under a registered node ID after all nodes have been down at once, now stops the original's running owners, whatever their sequences. A restore to another bucket leaves the same disks and objects, so no rule can tell the two apart.
 
 ## Limits
 

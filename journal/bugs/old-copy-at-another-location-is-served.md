@@ -1,9 +1,9 @@
 # An old copy at another location is served, although nodes that joined after it remember later deletes
 
 - ID: 0.3/failover-check-2
-- State: open
+- State: fixed, except for a return to the outdated original
 - Found by: an independent model tester
-- Test: the expected failure `test_known_bug_copy_from_before_a_scale_out_is_refused_at_another_location` in `tests/known_bugs/test_rollbacks.py`
+- Test: `node_that_joined_after_a_copy_stops_its_owners_at_another_location` and the expected failure `known_bug_node_that_joined_after_a_move_stops_the_owners_of_the_original` in `crates/tierkv-cluster/tests/cluster/rollback.rs`; `tests/known_bugs/test_rollbacks.py`
 
 ## Symptom
 
@@ -15,4 +15,15 @@ A node without a registration, whose cache directory has commits from another lo
 
 ## Fix
 
-The first version of [the guard](first-node-serves-restored-bucket.md) let such a node stop the owners. That stopped a healthy cluster when a spare joined (0.3/guard-check-1). Discarding its commits hid the rollback without any error. It now refuses to start, which names the conflict.
+The first version of [the guard](first-node-serves-restored-bucket.md) let such a node stop the owners. That stopped a healthy cluster when a spare joined (0.3/guard-check-1). Discarding its commits hid the rollback without any error. Refusing its start named the conflict, but left the copy in service.
+
+A registration now has a hash of its bucket's location, and of the node's previous location. So a copy names the location from which it was taken, and an original does not name its copies.
+If this bucket names the directory's location, the node starts, and its commits stop the owners.
+
+Still open: a cluster moves to a copy, a node joins there, and the outdated original is started again without any disk that has served the copy under a known node ID.
+That leaves the same disks and objects as a spare that has tested a copy beside a stopped cluster, so the node still only refuses to start.
+
+## Cost
+
+It needs the feature `BucketHistory`, and a copy that was taken after some node had restarted with it.
+If a cluster has moved from one location to another, a spare that tests a copy at the former one counts as a node that remembers, unless the cluster [has run since before that test](rollback-guard-shared-with-copy.md).

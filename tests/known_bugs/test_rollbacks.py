@@ -5,8 +5,6 @@ import time
 from collections.abc import Sequence
 from contextlib import closing, suppress
 
-import pytest
-
 from deployment import Deployment, check_promise, holds_within
 from tools.launcher import BUCKET, send_http
 
@@ -62,8 +60,7 @@ def test_node_with_a_new_disk_refuses_a_restored_bucket(
     check_deletes_hold(deployment, keys, [0, 1, 2] if has_trigger else [2, 1, 0])
 
 
-@pytest.mark.known_bug("0.3/failover-check-2")
-def test_known_bug_copy_from_before_a_scale_out_is_refused_at_another_location(
+def test_copy_from_before_a_scale_out_is_refused_at_another_location(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     deployment.create_cluster(1, 9)

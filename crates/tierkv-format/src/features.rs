@@ -43,6 +43,8 @@ pub enum Feature {
     RestoreHistory = 18,
     /// The name of a stored script can end with the generation in which it was loaded.
     ScriptGenerations = 19,
+    /// A registration has the locations of its bucket, and since when that has been served.
+    BucketHistory = 20,
     /// A request record tells the rights of a script's user from its arguments.
     SeparateRights = 21,
 }
@@ -62,6 +64,7 @@ impl Feature {
         Self::Snapshots,
         Self::Scripts,
         Self::ScriptGenerations,
+        Self::BucketHistory,
         Self::SeparateRights,
         Self::ReplicaFeed,
         Self::PrefixDrops,

@@ -2,13 +2,14 @@
 
 use tierkv_cache::CacheDirectory;
 use tierkv_engine::Engine;
-use tierkv_format::FeatureSet;
+use tierkv_format::{Feature, FeatureSet};
 use tokio::time::Instant;
 
 use super::exited_processes::{load_exited_processes, save_exited_processes};
 use super::known_nodes::is_only_known_cache;
 use super::lost_registry::{DirectoryHistory, detect_unregistered_caches};
 use super::member::{Member, NodeState};
+use super::other_bucket::hash_location;
 use super::registration::Registration;
 use super::registry::{
     StoredRegistration, Writer, create_transient_error, create_unreadable_error, read_registration,
@@ -78,6 +79,10 @@ pub(crate) async fn register_process(
         socket_id: network.get_socket_id(),
         ledger_key_fingerprint: record.ledger_key_fingerprint,
         outage_read_limit_ms: Some(config.outage_read_limit.as_millis() as u64),
+        location_hash: match engine.get_features().contains(Feature::BucketHistory) {
+            true => hash_location(store),
+            false => 0,
+        },
         ..Default::default()
     };
     let exited_process_ids = load_exited_processes(directory).await;

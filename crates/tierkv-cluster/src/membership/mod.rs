@@ -54,7 +54,9 @@ pub use self::link_support::{LinkIdentity, LinkPeer, LinkSupport};
 pub(crate) use self::lost_registry::DirectoryHistory;
 pub(crate) use self::member::Member;
 pub use self::member::NodeState;
-pub(crate) use self::other_bucket::{LastProcess, has_served_other_bucket, is_unregistered};
+pub(crate) use self::other_bucket::{
+    LastProcess, has_served_other_bucket, hash_location, is_copy_of_last_location, is_unregistered,
+};
 pub(crate) use self::registration::Registration;
 pub use self::registration_check::list_corrupt_registrations;
 pub(crate) use self::registration_lease::READ_VALIDITY;

@@ -7,8 +7,10 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tierkv_runtime::Env;
+use tierkv_runtime::instrument::is_bug_planted;
 use tierkv_store::Store;
 use tokio::time::{Instant, sleep};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::member::Member;
 use super::peer_challenge::write_challenge;
@@ -16,6 +18,7 @@ use super::registration::Registration;
 use super::registry::{READ_CONCURRENCY, list_node_ids, read_registration};
 use super::stop_check::get_answer_timeout;
 use crate::error::ClusterError;
+use crate::transport::RegistrationDetails;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -24,10 +27,23 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 pub(crate) struct LastProcess {
     pub process_id: u64,
     pub start_ms: u64,
+    /// The [`hash_location`] of its store, or 0 if an earlier release has used the directory.
+    pub location_hash: u64,
 }
 
-/// Returns whether `last` is not registered in `store`, and a node has run on `store` since before
-/// `last` started. That node has seen every manifest of `store` that `last` can have seen.
+impl LastProcess {
+    pub fn has_other_location(self, store: &Store) -> bool {
+        self.location_hash != 0 && self.location_hash != hash_location(store)
+    }
+}
+
+pub(crate) fn hash_location(store: &Store) -> u64 {
+    xxh3_64(store.get_location().as_bytes())
+}
+
+/// Returns whether `last` is not registered in `store`, and `store` has been served since before `last`
+/// started. One node must have done that, and so seen every manifest of `store` that `last` can have seen.
+/// If `last` ran at another location, processes that overlap suffice.
 pub(crate) async fn has_served_other_bucket(
     env: &Env,
     store: &Store,
@@ -37,21 +53,50 @@ pub(crate) async fn has_served_other_bucket(
     if names_process(&read_registration(store, node_id).await?, last.process_id) {
         return Ok(false);
     }
-    let check_peer = |peer_id: String| async move {
-        let registration = match read_registration(store, &peer_id).await {
-            Err(ClusterError::Registration { .. }) => return Ok(false),
-            result => result?,
-        };
+    let counts_former_processes =
+        last.has_other_location(store) && !is_bug_planted("service_start_ignored");
+    let check_peer = |registration: Registration| async move {
         // With one wrong clock, a generation is still no earlier than the registration, and `start_ms` no later than the start.
+        let is_older = |peer: &Member| peer.generation < last.start_ms;
         let is_candidate = |peer: &&Member| {
-            peer.node_id != node_id && !peer.is_terminated() && peer.generation < last.start_ms
+            peer.node_id != node_id
+                && !peer.is_terminated()
+                && (counts_former_processes || is_older(peer))
         };
-        match registration.get_member().filter(is_candidate) {
-            Some(peer) => answers_challenge(env, store, peer).await,
-            None => Ok(false),
+        let Some(peer) = registration.get_member().filter(is_candidate) else { return Ok(false) };
+        Ok(request_answer(env, store, peer).await?.is_some_and(|answer| {
+            is_older(peer) || answer.service_start_ms.is_some_and(|time| time < last.start_ms)
+        }))
+    };
+    is_any_registration(store, check_peer).await
+}
+
+/// Returns whether the registrations in `store` were copied from the location at which `last` ran.
+pub(crate) async fn is_copy_of_last_location(
+    store: &Store,
+    last: LastProcess,
+) -> Result<bool, ClusterError> {
+    let names_location = |registration| async move {
+        Ok(matches!(registration, Registration::Intact(_, details)
+            if [details.location_hash, details.former_location_hash].contains(&last.location_hash)))
+    };
+    Ok(!is_bug_planted("former_location_ignored")
+        && is_any_registration(store, names_location).await?)
+}
+
+/// Skips the registrations that cannot be decoded.
+async fn is_any_registration<F: Future<Output = Result<bool, ClusterError>>>(
+    store: &Store,
+    check: impl Fn(Registration) -> F,
+) -> Result<bool, ClusterError> {
+    let check = &check;
+    let check_node = |node_id: String| async move {
+        match read_registration(store, &node_id).await {
+            Err(ClusterError::Registration { .. }) => Ok(false),
+            result => check(result?).await,
         }
     };
-    let checks = stream::iter(list_node_ids(store).await?).map(check_peer);
+    let checks = stream::iter(list_node_ids(store).await?).map(check_node);
     checks.buffer_unordered(READ_CONCURRENCY).try_any(std::future::ready).await
 }
 
@@ -66,12 +111,16 @@ pub(super) fn names_process(registration: &Registration, process_id: u64) -> boo
         || details.predecessors.iter().any(|process| process.process_id == process_id)
 }
 
-/// Returns whether the process of `peer` itself answers. A later process of its node does not count.
-async fn answers_challenge(env: &Env, store: &Store, peer: &Member) -> Result<bool, ClusterError> {
+/// Returns the answer of the process of `peer` to a challenge. A later process of its node does not count.
+async fn request_answer(
+    env: &Env,
+    store: &Store,
+    peer: &Member,
+) -> Result<Option<RegistrationDetails>, ClusterError> {
     let start_time = Instant::now();
     let Registration::Intact(_, challenged) = write_challenge(env, store, &peer.node_id).await?
     else {
-        return Ok(false);
+        return Ok(None);
     };
     let deadline = Instant::now() + get_answer_timeout(start_time.elapsed());
     while challenged.has_open_challenge() && Instant::now() < deadline {
@@ -82,8 +131,8 @@ async fn answers_challenge(env: &Env, store: &Store, peer: &Member) -> Result<bo
             && member.process_id == peer.process_id
             && (details.is_challenge_answered || details.challenge != challenged.challenge)
         {
-            return Ok(true);
+            return Ok(Some(details));
         }
     }
-    Ok(false)
+    Ok(None)
 }

@@ -121,6 +121,10 @@ impl Registration {
         };
         member.joined_ms = old.joined_ms;
         member.generation = member.generation.max(old.generation + 1);
+        details.former_location_hash = match old_details.location_hash {
+            hash if hash == 0 || hash == details.location_hash => old_details.former_location_hash,
+            hash => hash,
+        };
 
         let is_forgotten = old.state == NodeState::Forgotten;
         let latest = Predecessor {

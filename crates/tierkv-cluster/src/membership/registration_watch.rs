@@ -5,11 +5,13 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::FutureExt;
+use tierkv_format::Feature;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_runtime::{Task, TaskClass};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use super::member::{Member, NodeState};
+use super::other_bucket::hash_location;
 use super::registration::Registration;
 use super::registry::StoredRegistration;
 use super::state::Membership;
@@ -167,6 +169,7 @@ async fn rewrite_registration(
     let StoredRegistration { content: latest, etag } =
         membership.latest_registration.lock().clone();
     let node_id = &membership.node.config.node_id;
+    let service_start_ms = membership.service_start_ms.load(Ordering::Relaxed);
     let decide = |registration: &Registration, stored: &Registration, may_create: bool| {
         ensure_not_replaced(membership, registration)?;
         let mut content = match registration {
@@ -187,6 +190,10 @@ async fn rewrite_registration(
                 details.challenge = membership.node.env.next_u64().max(1);
             }
             change(member);
+            if membership.node.engine.get_features().contains(Feature::BucketHistory) {
+                details.location_hash = hash_location(&membership.node.store);
+                details.service_start_ms = Some(service_start_ms);
+            }
             details.is_challenge_answered = details.challenge != 0;
         }
         Ok(content)

@@ -6,7 +6,8 @@ use prost::Message;
 use tierkv_cache::CacheDirectory;
 use tierkv_engine::{Engine, EngineError, update_cluster_record};
 use tierkv_format::{ClusterRecord, Feature, SettingsRevision, StoredSettings};
-use xxhash_rust::xxh3::xxh3_64;
+
+use super::other_bucket::hash_location;
 
 pub(crate) struct SavedSettings {
     directory: Arc<CacheDirectory>,
@@ -18,7 +19,7 @@ impl SavedSettings {
     /// As after the loss of the disk, the peers remember what an unreadable state lacks.
     pub async fn load(engine: &Engine, directory: Arc<CacheDirectory>) -> Self {
         // The settings of a copy at another location must not reach the original.
-        let location_hash = xxh3_64(engine.get_store().get_location().as_bytes());
+        let location_hash = hash_location(engine.get_store());
         let cluster_id = engine.get_cluster_record().cluster_id;
         let state_name = format!("settings-{cluster_id:016x}-{location_hash:016x}");
         let bytes = directory.read_state(&state_name).await.unwrap_or_else(|error| {

@@ -13,13 +13,15 @@ use tierkv_cache::CacheDirectory;
 use tierkv_engine::{Engine, KnownCommit, RollbackGuard, read_head};
 use tierkv_format::NamespaceId;
 use tokio::time::sleep;
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::latest_commits::LatestCommit;
 use super::peer_sequences::fetch_peer_sequences;
 use super::state::Ownership;
 use crate::error::ClusterError;
-use crate::membership::{DirectoryHistory, LastProcess, has_served_other_bucket, is_unregistered};
+use crate::membership::{
+    DirectoryHistory, LastProcess, has_served_other_bucket, hash_location,
+    is_copy_of_last_location, is_unregistered,
+};
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 /// Keeps the state of the most namespaces within the size limit of a state file.
@@ -30,10 +32,6 @@ const HEAD_READ_CONCURRENCY: usize = 64;
 /// would serve the outdated original again.
 fn get_state_name(engine: &Engine) -> String {
     format!("manifests-{:016x}", engine.get_cluster_record().cluster_id)
-}
-
-fn hash_location(engine: &Engine) -> u64 {
-    xxh3_64(engine.get_store().get_location().as_bytes())
 }
 
 /// The end of the state, which earlier releases ignore.
@@ -90,7 +88,7 @@ pub(crate) async fn load_sequences(
     let &[process_id, start_ms, ref commits @ ..] = &further_numbers[..] else {
         return Ok(SavedSequences { sequences, ..SavedSequences::default() });
     };
-    let last = LastProcess { process_id, start_ms };
+    let last = LastProcess { process_id, start_ms, location_hash };
     if has_served_other_bucket(engine.get_env(), engine.get_store(), node_id, last).await? {
         tracing::warn!(
             "the cache directory last served a copy of this bucket while other nodes served this \
@@ -98,11 +96,12 @@ pub(crate) async fn load_sequences(
         );
         return Ok(SavedSequences::default());
     }
-    // A spare that has tested a copy looks like a node that joined after a restored copy was taken. Its
+    // A spare that has tested a copy looks like a node that joined after the cluster had moved there. Its
     // commits would stop every owner, and discarding them could revive keys, so an operator decides.
     if !known_commits.is_empty()
-        && location_hash != hash_location(engine)
+        && last.has_other_location(engine.get_store())
         && is_unregistered(engine.get_store(), node_id).await?
+        && !is_copy_of_last_location(engine.get_store(), last).await?
         && is_any_commit_missing(engine, &known_commits).await
     {
         return Err(ClusterError::InvalidConfig(
@@ -175,7 +174,7 @@ pub(crate) async fn save_sequences(
         .filter_map(|namespace| ownership.known_commits.get_first_commit(namespace));
     let commits = commits.take(MAX_SAVED_COMMIT_COUNT).collect();
     bytes.extend(
-        SavedCommits { commits, location_hash: hash_location(&node.engine) }.encode_to_vec(),
+        SavedCommits { commits, location_hash: hash_location(&node.store) }.encode_to_vec(),
     );
     if bytes != *saved_bytes {
         match directory.write_state(&get_state_name(&ownership.node.engine), &bytes).await {

@@ -367,6 +367,9 @@ pub(crate) struct SyncRequest {
     /// The sender's records of itself and of the recipient.
     #[prost(message, repeated, tag = "2")]
     pub members: Vec<MemberRecord>,
+    /// Since this Unix time, some process has always run on the sender's bucket.
+    #[prost(uint64, optional, tag = "3")]
+    pub service_start_ms: Option<u64>,
 }
 
 /// The encoding of a member.
@@ -445,6 +448,15 @@ pub(crate) struct RegistrationDetails {
     /// `node forget` found the registration lost. The node becomes forgotten with `--former-caches`.
     #[prost(bool, tag = "10")]
     pub is_forget_pending: bool,
+    /// The hash of the store's location at which the process has registered, or 0.
+    #[prost(fixed64, tag = "11")]
+    pub location_hash: u64,
+    /// The same for the node's latest process at another location, from which this object was copied.
+    #[prost(fixed64, tag = "12")]
+    pub former_location_hash: u64,
+    /// The process's [`SyncRequest::service_start_ms`] when it last wrote its registration again.
+    #[prost(uint64, optional, tag = "13")]
+    pub service_start_ms: Option<u64>,
 }
 
 impl RegistrationDetails {

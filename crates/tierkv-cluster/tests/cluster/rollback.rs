@@ -349,6 +349,7 @@ async fn owners_commit_nothing_on_an_old_copy_of_their_stream() {
 async fn create_copy(original: &TestCluster, objects: Vec<(String, Bytes)>) -> TestCluster {
     let mut copy = TestCluster::create(2, original.record.namespace_count).await;
     copy.restore_bucket(objects);
+    copy.backend.set_location("copy");
     // The clock of a new store starts at a fixed date.
     copy.backend.set_clock_offset_ms((original.env.get_unix_ms() - copy.env.get_unix_ms()) as i64);
     (copy.env, copy.network) = (original.env.clone(), original.network.clone());
@@ -385,6 +386,84 @@ async fn node_that_has_served_a_copy_does_not_block_the_running_original() {
     cluster.kill_node(0);
     cluster.execute_everywhere(2, Request::Get, Some(1)).await;
     assert_eq!(cluster.sum_statistic(|statistics| statistics.rollbacks_refused_total), 0);
+}
+
+/// Returns whether the original is still served after node 2 has tested a copy, the other nodes have
+/// restarted in turn, and node 2 has joined them.
+async fn is_restarted_original_served(is_spare: bool) -> bool {
+    let cluster = TestCluster::create(1, 9).await;
+    cluster.start_nodes(0..if is_spare { 2 } else { 3 }).await;
+    cluster.execute_everywhere(0, Request::Increment, Some(1)).await;
+    shut_down_nodes(&cluster, if is_spare { 2 } else { 3 }).await;
+    let backup = cluster.copy_bucket();
+    cluster.start_nodes(0..2).await;
+    delete_keys_in_copy(&cluster, backup).await;
+    for index in [0, 1, 0, 1] {
+        cluster.kill_node(index);
+        cluster.start_nodes([index]).await;
+        sleep(2 * SECOND).await;
+    }
+    if cluster.try_start_node(2, cluster.create_config(2), 0).await.is_err() {
+        return false;
+    }
+    sleep(10 * SECOND).await;
+    let reads = (0..9).map(|namespace| cluster.follow_redirects(0, namespace, Request::Get));
+    join_all(reads).await.iter().all(|reply| *reply == Reply::Value(Some(1)))
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_that_has_served_a_copy_joins_the_original_after_rolling_restarts() {
+    for is_spare in [false, true] {
+        tierkv_runtime::instrument::plant_bug(None);
+        assert!(is_restarted_original_served(is_spare).await, "{is_spare}");
+        if cfg!(debug_assertions) {
+            tierkv_runtime::instrument::plant_bug(Some("service_start_ignored"));
+            assert!(!is_restarted_original_served(is_spare).await, "{is_spare}");
+        }
+    }
+}
+
+/// Node 2 joins at `join_location` after a copy was taken, and deletes the keys there. Returns whether they are
+/// served after that copy was put at `restore_location`, node 0 has started with a new disk, and then node 2.
+async fn is_copy_without_later_node_served(join_location: &str, restore_location: &str) -> bool {
+    let cluster = TestCluster::create(1, 9).await;
+    cluster.backend.set_location("original");
+    cluster.start_nodes([0]).await;
+    cluster.execute_everywhere(0, Request::Increment, Some(1)).await;
+    cluster.shut_down_node(0).await;
+    let backup = cluster.copy_bucket();
+    cluster.backend.set_location(join_location);
+    cluster.start_nodes([0, 2]).await;
+    cluster.execute_everywhere(0, Request::Delete, None).await;
+    sleep(3 * SECOND).await;
+    join_all([0, 2].map(|index| cluster.shut_down_node(index))).await;
+    cluster.restore_bucket(backup);
+    cluster.backend.set_location(restore_location);
+    cluster.remove_disk(0);
+    // The second registration must keep the former location.
+    cluster.start_nodes([0]).await;
+    cluster.shut_down_node(0).await;
+    cluster.start_nodes([0]).await;
+    let _ = cluster.try_start_node(2, cluster.create_config(2), 0).await;
+    sleep(2 * SECOND).await;
+    is_any_key_served(&cluster, 0).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_that_joined_after_a_copy_stops_its_owners_at_another_location() {
+    assert!(!is_copy_without_later_node_served("original", "restored").await);
+    if cfg!(debug_assertions) {
+        tierkv_runtime::instrument::plant_bug(Some("former_location_ignored"));
+        assert!(is_copy_without_later_node_served("original", "restored").await);
+    }
+}
+
+/// Known issue: journal/bugs/old-copy-at-another-location-is-served.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the outdated original is served")]
+async fn known_bug_node_that_joined_after_a_move_stops_the_owners_of_the_original() {
+    let is_served = is_copy_without_later_node_served("moved", "original").await;
+    assert!(!is_served, "the outdated original is served");
 }
 
 #[tokio::test(start_paused = true)]

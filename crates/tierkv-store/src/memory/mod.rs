@@ -52,6 +52,7 @@ struct State {
     limits_all_transfers: bool,
     rules: Vec<ActiveRule>,
     statistics: MemoryStatistics,
+    location: String,
 }
 
 /// A client of an in-memory bucket. All its delays use `tokio::time`, and a clone is the same client.
@@ -75,6 +76,7 @@ impl MemoryBackend {
             limits_all_transfers: false,
             rules: Vec::new(),
             statistics: MemoryStatistics::default(),
+            location: String::new(),
         };
         Self {
             state: Arc::new(Mutex::new(state)),
@@ -99,6 +101,10 @@ impl MemoryBackend {
 
     pub fn set_latency(&self, latency: Latency) {
         self.lock_state().latency = latency;
+    }
+
+    pub fn set_location(&self, location: &str) {
+        self.lock_state().location = location.into();
     }
 
     /// Sets the error of the store's clock.

@@ -246,6 +246,10 @@ impl Backend for MemoryBackend {
         Ok(keys.to_vec())
     }
 
+    fn get_location(&self) -> String {
+        self.lock_state().location.clone()
+    }
+
     fn get_clock_sample(&self) -> Option<ClockSample> {
         *self.clock_sample.lock()
     }
