@@ -1,9 +1,9 @@
-# A small SSD cache briefly exceeds `disk_cache`
+# A small SSD cache briefly exceeded `disk_cache`
 
 - ID: 0.3/storage-1
-- State: partly fixed
+- State: fixed
 - Found by: an independent model tester
-- Test: `file_of_over_half_the_cache_is_not_copied` and the expected failure `known_bug_copy_of_one_of_two_files_fits_the_cache` in `crates/tierkv-cache/src/ssd/tests/eviction.rs`, and `test_small_ssd_cache_stays_within_disk_cache` in `tests/known_bugs/test_memory.py`
+- Test: `copy_without_space_on_the_disk_goes_through_the_write_buffer` and `file_is_not_copied_without_space_on_the_disk_or_in_the_write_buffer` in `crates/tierkv-cache/src/ssd/tests/eviction.rs`, and `test_small_ssd_cache_stays_within_disk_cache` in `tests/known_bugs/test_memory.py`
 
 ## Symptom
 
@@ -15,9 +15,12 @@ The space for a rewrite's copy is capped at a sixth of the cache, but a larger c
 
 ## Fix
 
-A write now waits until the blocks of deleted files are free, if it needs them, and reserves space for the rows that it keeps because they are hot in RAM. A file of over half the cache is never copied; eviction deletes it.
+A write now waits until the blocks of deleted files are free, if it needs them, and reserves space for the rows that it keeps because they are hot in RAM.
 
-**Still open.** The copy of a file of a sixth to a half of the cache can exceed `disk_cache`, by up to a third. Three attempts failed:
+A larger copy reserves the missing space. If that is not free, the new version is built in the write buffer of compactions, and stored after the old file is deleted. Lookups use it from RAM meanwhile.
+A file that fits neither is not copied; eviction deletes it whole.
+
+Three attempts without that buffer had failed:
 
 - Refusing every copy that does not fit deleted whole files of hot rows, and two eviction tests lost their hits.
 - Allowing a copy up to 110% still lost them in one of those tests.
@@ -25,4 +28,5 @@ A write now waits until the blocks of deleted files are free, if it needs them, 
 
 ## Cost
 
-If the file system frees blocks slowly, a full cache takes new rows more slowly.
+If the file system frees blocks slowly, a full cache takes new rows more slowly. A crash during a replacement through RAM loses that cache file.
+A full cache loses the hot rows of a file that exceeds both a sixth of `disk_cache` and that buffer, which has 2.5% of `memory_limit`.

@@ -137,12 +137,12 @@ impl DiskCache {
             capacity_bytes,
             origin,
             config.row_cache,
+            config.write_buffer_bytes,
         ));
         let evictor = Arc::new(Evictor::new(storage.clone()));
         let appender = Arc::new(Appender::new(storage.clone(), evictor.clone()));
         let standby_writer = Arc::new(StandbyWriter::new(storage.clone(), appender.clone()));
-        let write_buffer =
-            Arc::new(WriteBuffer::new(storage.clone(), evictor.clone(), config.write_buffer_bytes));
+        let write_buffer = Arc::new(WriteBuffer::new(storage.clone(), evictor.clone()));
         let remover = Arc::new(Remover::new(storage.clone()));
         let _tasks = [
             env.spawn(TaskClass::Background, storage.clone().run()),

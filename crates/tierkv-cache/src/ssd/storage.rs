@@ -6,7 +6,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tierkv_runtime::{Env, yield_if_due};
+use tierkv_runtime::instrument::record_probe;
+use tierkv_runtime::{Env, MemoryPool, yield_if_due};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep};
 
@@ -37,6 +38,8 @@ pub(super) struct Storage {
     pub catalog: Catalog,
     pub totals: Arc<Totals>,
     pub row_cache: Option<Arc<RowCache>>,
+    /// The write buffer of compactions. It also holds a copy that has no space on the disk.
+    pub compaction_memory: MemoryPool,
     all_files_open: OnceCell<()>,
 }
 
@@ -47,6 +50,7 @@ impl Storage {
         capacity_bytes: usize,
         origin: u64,
         row_cache: Option<Arc<RowCache>>,
+        write_buffer_bytes: usize,
     ) -> Self {
         let totals = Arc::<Totals>::default();
         Self {
@@ -55,6 +59,7 @@ impl Storage {
             env,
             totals,
             row_cache,
+            compaction_memory: MemoryPool::new(write_buffer_bytes / 2),
             all_files_open: OnceCell::new(),
         }
     }
@@ -173,7 +178,7 @@ impl Storage {
         unfreed_bytes > 0 && get_needed_bytes() + unfreed_bytes > self.device.get_limit_bytes()
     }
 
-    /// Replaces the segment's file atomically. On an error, the old file stays.
+    /// Replaces the segment's file atomically. On an error, the old file stays, unless it had to make room.
     pub async fn rewrite_file(
         &self,
         segment: &Segment,
@@ -183,21 +188,60 @@ impl Storage {
         let old_file = segment.load_file(&self.device, ReadClass::Maintenance).await?;
         let old_bytes = old_file.as_ref().map_or(0, |file| file.get_file_bytes());
         let limit_bytes = self.device.get_limit_bytes();
-        if old_bytes > limit_bytes / 2 {
-            return Err(io::ErrorKind::StorageFull.into());
-        }
         let _copy = self.totals.rewrite_space.reserve_copy(old_bytes, limit_bytes).await;
-        let deadline = Instant::now() + DELETION_TIMEOUT;
-        while self.needs_unfreed_blocks() {
-            wait_for_deletions(deadline).await?;
-        }
-        let _levels_guard = segment.lock_levels().await;
-        let write = |pages| async {
+        // In a cache of few files, the rewrite space is smaller than a file.
+        let excess_bytes =
+            old_bytes.saturating_sub(self.totals.rewrite_space.get_byte_count(limit_bytes));
+        let excess_space = self.totals.reserve_space(excess_bytes);
+        let usage = self.get_usage();
+        let has_space = excess_bytes == 0 || usage.get_used_bytes() <= usage.capacity_bytes;
+        let write = |pages| async move {
             write_file(self, pages, segment.get_identity(), old_file.as_deref(), changes)
                 .await
                 .map(Arc::new)
         };
+        if !has_space {
+            drop(excess_space);
+            return Box::pin(self.replace_through_memory(segment, guard, old_bytes, write)).await;
+        }
+        self.wait_for_free_blocks().await?;
+        let _levels_guard = segment.lock_levels().await;
         Box::pin(self.create_file(segment, guard, write)).await
+    }
+
+    async fn wait_for_free_blocks(&self) -> io::Result<()> {
+        let deadline = Instant::now() + DELETION_TIMEOUT;
+        while self.needs_unfreed_blocks() {
+            wait_for_deletions(deadline).await?;
+        }
+        Ok(())
+    }
+
+    /// Lets `write` build the new version in RAM, and deletes the old file of `old_bytes` before it stores
+    /// that. Lookups use the version in RAM meanwhile.
+    async fn replace_through_memory<F: Future<Output = io::Result<Arc<CacheFile>>>>(
+        &self,
+        segment: &Segment,
+        guard: &WriteGuard<'_>,
+        old_bytes: usize,
+        write: impl FnOnce(Pages) -> F,
+    ) -> io::Result<()> {
+        if old_bytes > self.compaction_memory.get_limit_bytes() {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        record_probe("cache.file_replaced_through_memory");
+        let _memory = self.compaction_memory.force_reserve(old_bytes);
+        let levels_guard = segment.lock_levels().await;
+        let file = write(Pages::Memory(Arc::default())).await?;
+        let old_space = self.totals.reserve_space(old_bytes.saturating_sub(file.get_file_bytes()));
+        segment.install_file(guard, file.clone());
+        let _closer = MemoryFileCloser { segment, guard, old_bytes };
+        drop(levels_guard);
+        let name = segment.get_file_name(FILE_SUFFIX);
+        self.device.run(self.device.get_disk().remove_file(&name)).await?;
+        drop(old_space);
+        self.wait_for_free_blocks().await?;
+        self.write_buffered_file(segment, guard, file).await
     }
 
     /// Copies `file`, whose pages are in RAM, to the disk.
@@ -249,6 +293,23 @@ impl Storage {
             let _ = device.run(disk.remove_file(&temporary_name)).await;
         }
         result
+    }
+}
+
+/// Frees a version in RAM that an error or a cancellation has kept from the disk.
+struct MemoryFileCloser<'a> {
+    segment: &'a Segment,
+    guard: &'a WriteGuard<'a>,
+    /// The size of the file that the disk may still have.
+    old_bytes: usize,
+}
+
+impl Drop for MemoryFileCloser<'_> {
+    fn drop(&mut self) {
+        if self.segment.get_file().is_some_and(|file| matches!(file.get_pages(), Pages::Memory(_)))
+        {
+            self.segment.close_file(self.guard, self.old_bytes);
+        }
     }
 }
 

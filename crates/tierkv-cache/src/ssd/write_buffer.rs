@@ -91,8 +91,9 @@ pub(super) struct WriteBuffer {
 }
 
 impl WriteBuffer {
-    pub fn new(storage: Arc<Storage>, evictor: Arc<Evictor>, limit_bytes: usize) -> Self {
-        let memory = [(); 2].map(|()| MemoryPool::new(limit_bytes / 2));
+    pub fn new(storage: Arc<Storage>, evictor: Arc<Evictor>) -> Self {
+        let compaction_memory = storage.compaction_memory.clone();
+        let memory = [MemoryPool::new(compaction_memory.get_limit_bytes()), compaction_memory];
         let (cpu_shortage_end, queues, file_added, file_written, write_lock) = Default::default();
         let credits = [(); 2]
             .map(|()| WaitCredit { remaining: MAX_CREDIT, charged_until: Duration::ZERO }.into());

@@ -219,27 +219,39 @@ async fn metadata_outlives_rows_until_nothing_else_is_left() {
     assert_eq!(cache.get_statistics().dropped_inserts_total, 0);
 }
 
-/// Rewrites the first of `file_count` files of `row_count` rows, on a disk of the cache's size.
-async fn count_errors_of_rewrite(file_count: u64, row_count: u64) -> u64 {
+/// Adds a row to the first of `file_count` files of `row_count` rows, on a disk of the cache's size.
+/// Returns whether that file was replaced.
+async fn try_rewrite(file_count: u64, row_count: u64, buffer_bytes: usize) -> bool {
     let disk = MemoryDisk::new(1);
     disk.set_faults(DiskFaults { capacity_bytes: Some(CAPACITY_BYTES), ..DiskFaults::default() });
-    let cache = open_cache(&disk, CAPACITY_BYTES).await;
+    let mut config = DiskCacheConfig::new(CAPACITY_BYTES, CLUSTER_ID);
+    config.write_buffer_bytes = buffer_bytes;
+    let cache = open_with_config(disk.clone(), config).await;
     for id in (0..file_count).map(create_id) {
         write_segment(&cache, id, &create_rows(id, 0..row_count, 500), 1).await;
     }
+    let rewrite_count = cache.get_statistics().rewrites_total;
     let row = create_row(create_id(0), row_count, 500);
     cache.write_partial_extract(NAMESPACE, create_id(0), [(row.view(), 1)]).await;
-    cache.get_statistics().errors_total
+    let statistics = cache.get_statistics();
+    assert_eq!(statistics.errors_total, 0, "the copy exceeds the capacity");
+    assert_eq!(statistics.used_bytes as u64, count_file_bytes(&disk));
+    let is_replaced = statistics.rewrites_total > rewrite_count;
+    let rows = create_rows(create_id(0), 0..row_count + u64::from(is_replaced), 500);
+    assert_eq!(count_hits(&cache, create_id(0), &rows).await, rows.len());
+    is_replaced
 }
 
 #[tokio::test(start_paused = true)]
-async fn file_of_over_half_the_cache_is_not_copied() {
-    assert_eq!(count_errors_of_rewrite(1, 2400).await, 0);
+async fn copy_without_space_on_the_disk_goes_through_the_write_buffer() {
+    for (file_count, row_count) in [(1, 2400), (2, 1450)] {
+        assert!(try_rewrite(file_count, row_count, 4 << 20).await);
+    }
 }
 
-/// Known issue: journal/bugs/ssd-cache-exceeds-its-size.md
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the copy exceeds the capacity")]
-async fn known_bug_copy_of_one_of_two_files_fits_the_cache() {
-    assert_eq!(count_errors_of_rewrite(2, 1450).await, 0, "the copy exceeds the capacity");
+async fn file_is_not_copied_without_space_on_the_disk_or_in_the_write_buffer() {
+    for (file_count, row_count, expected) in [(1, 2400, false), (2, 1450, false), (1, 1450, true)] {
+        assert_eq!(try_rewrite(file_count, row_count, 1 << 20).await, expected);
+    }
 }
