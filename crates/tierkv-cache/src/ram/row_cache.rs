@@ -21,6 +21,8 @@ use super::usage::CacheUsage;
 use super::version::OwnedRow;
 
 const RECLAIM_DELAY: Duration = Duration::from_secs(1);
+/// The same for large rows. It limits the passes while replaced rows are still needed.
+const LARGE_RECLAIM_DELAY: Duration = Duration::from_millis(50);
 const RETRY_DELAY: Duration = Duration::from_millis(10);
 /// The eviction steps that one fill runs at most. A background task runs the rest.
 const MAX_INLINE_STEP_COUNT: usize = 16;
@@ -101,7 +103,10 @@ impl CacheState {
     async fn run_reclamation(self: Arc<Self>) {
         loop {
             self.usage.rows_retired.notified().await;
-            tokio::time::sleep(RECLAIM_DELAY).await;
+            let large_rows_retired = self.usage.large_rows_retired.notified();
+            if tokio::time::timeout(RECLAIM_DELAY, large_rows_retired).await.is_ok() {
+                tokio::time::sleep(LARGE_RECLAIM_DELAY).await;
+            }
             self.free_removed_rows().await;
         }
     }

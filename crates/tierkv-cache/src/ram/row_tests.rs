@@ -197,6 +197,22 @@ async fn idle_cache_frees_replaced_removed_and_closed_rows() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn replaced_large_rows_are_freed_before_they_add_up() {
+    const ROW_BYTES: usize = 16_000_000;
+    let (cache, indexes) = create_cache::<8>(1 << 20);
+    let record = create_record(0, &vec![0; ROW_BYTES]);
+    for batch in 1..=3 {
+        for index in &indexes {
+            write_record(index, &record, batch);
+            index.update(|index| index.publish(batch));
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            let retired_bytes = cache.get_statistics().retired_bytes;
+            assert!(retired_bytes < ROW_BYTES, "{retired_bytes}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn guard_delays_the_free_of_a_removed_row() {
     let (cache, [index]) = create_cache(1 << 20);
     let record = create_record(1, b"value");

@@ -96,6 +96,8 @@ pub(super) struct CacheUsage {
     totals: CachePadded<[AtomicUsize; 4]>,
     /// Notified when an index has rows to free.
     pub rows_retired: Notify,
+    /// Notified when those rows are large.
+    pub large_rows_retired: Notify,
 }
 
 impl CacheUsage {

@@ -151,6 +151,25 @@ async fn appends_to_cold_large_rows_stay_within_the_queue_limit() {
     assert!(!results.iter().any(|result| matches!(result, Err(WriteError::Indeterminate))));
 }
 
+/// Known issue: journal/bugs/cold-large-rows-exceed-memory-limit.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the queue exceeds its limit")]
+async fn known_bug_appends_to_loaded_large_rows_stay_within_the_queue_limit() {
+    const LIMIT_BYTES: usize = 14_000_000;
+    let cluster = Cluster::create(1).await;
+    let node = create_cold_rows(&cluster, 8, 2_000_000).await;
+    get_reply(submit_rows(&node, 8, 2_000_001)).await.unwrap();
+    node.engine.set_write_queue_limit(LIMIT_BYTES);
+    cluster.backend.set_faults([FaultRule::new(Fault::Latency(Duration::from_millis(100)))]);
+    let _tickets =
+        Vec::from_iter(list_keys(8).iter().map(|key| node.submit_append(key, "x", None)));
+    for _ in 0..1000 {
+        sleep(Duration::from_millis(1)).await;
+        let queue_bytes = node.engine.get_statistics().queue_bytes as usize;
+        assert!(queue_bytes <= LIMIT_BYTES, "the queue exceeds its limit: {queue_bytes}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn one_request_can_load_large_rows_up_to_the_queue_limit() {
     let node = create_cold_rows(&Cluster::create(1).await, 6, 2_000_000).await;

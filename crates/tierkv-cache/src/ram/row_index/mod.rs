@@ -21,6 +21,9 @@ use super::usage::{CacheUsage, IndexUsage};
 use super::version::Row;
 use super::version_table::{Cursor, PrefetchedRow, TableSnapshot, VersionTable};
 
+/// From this size on, the removed rows of an index are freed without the usual delay.
+const LARGE_RETIRED_BYTES: usize = 8 << 20;
+
 pub enum Lookup<T> {
     /// It may be a tombstone.
     Found(T),
@@ -62,12 +65,23 @@ struct State {
     /// Fingerprints of the keys that were recently evicted from probation, direct-mapped.
     ghosts: Vec<u16>,
     is_closed: bool,
-    has_notified_cache: bool,
+    /// The retired bytes from which the cache is notified again.
+    notification_bytes: usize,
     insert_count: u64,
     eviction_count: u64,
 }
 
 impl State {
+    #[cold]
+    fn notify_cache(&mut self, retired_bytes: usize) {
+        self.cache_usage.rows_retired.notify_one();
+        self.notification_bytes = LARGE_RETIRED_BYTES;
+        if retired_bytes >= LARGE_RETIRED_BYTES {
+            self.cache_usage.large_rows_retired.notify_one();
+            self.notification_bytes = usize::MAX;
+        }
+    }
+
     fn locate_ghost(&mut self, position: Position) -> Option<(&mut u16, u16)> {
         let index = (position >> 1) as usize & self.ghosts.len().checked_sub(1)?;
         Some((&mut self.ghosts[index], (position >> 34) as u16 | 1))
@@ -110,7 +124,7 @@ impl RowIndex {
             hands: Default::default(),
             ghosts: Vec::new(),
             is_closed: false,
-            has_notified_cache: false,
+            notification_bytes: 1,
             insert_count: 0,
             eviction_count: 0,
         };
@@ -180,9 +194,8 @@ impl RowIndex {
     pub fn update<T>(&self, update: impl FnOnce(&mut LockedIndex<'_, '_>) -> T) -> T {
         self.table.update(|table, state| {
             let result = update(&mut LockedIndex { index: self, table, state });
-            if !state.has_notified_cache && table.get_retired_bytes() > 0 {
-                state.has_notified_cache = true;
-                state.cache_usage.rows_retired.notify_one();
+            if table.get_retired_bytes() >= state.notification_bytes {
+                state.notify_cache(table.get_retired_bytes());
             }
             result
         })
@@ -222,7 +235,7 @@ impl RowIndex {
     /// Hands some removed and replaced rows to the reclaimer. Returns false once none can follow.
     pub(super) fn retire_rows(&self) -> bool {
         let is_released = self.table.update(|table, state| {
-            state.has_notified_cache = false;
+            state.notification_bytes = 1;
             table.release_replaced_rows()
         });
         self.table.retire_garbage();
