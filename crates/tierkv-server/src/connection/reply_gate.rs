@@ -33,7 +33,7 @@ pub(crate) struct ReplyGate {
 #[inline]
 fn is_exhausted_by_others(pool: &MemoryPool, reserved_bytes: usize, needed_bytes: usize) -> bool {
     let limit_bytes = pool.get_limit_bytes();
-    pool.get_used_bytes().saturating_sub(reserved_bytes) + needed_bytes.min(limit_bytes / 4)
+    pool.get_used_bytes().saturating_sub(reserved_bytes) + needed_bytes.min(limit_bytes / 2)
         >= limit_bytes
 }
 
@@ -66,7 +66,7 @@ impl ReplyGate {
         if self.is_closed { max_bytes.min(LARGE_REPLY_BYTES) } else { max_bytes }
     }
 
-    /// Returns whether other connections leave `byte_count` bytes of `pool`, or a quarter of it.
+    /// Returns whether other connections leave `byte_count` bytes of `pool`, or half of it.
     pub fn has_room(&self, pool: &MemoryPool, byte_count: usize) -> bool {
         !is_exhausted_by_others(pool, self.reserved_bytes, byte_count)
     }

@@ -14,10 +14,13 @@ use crate::connection::{
 use crate::handlers::write::reject_write;
 use crate::handlers::{Flow, HandlerResult, Session, Wait};
 use crate::monitoring::CommandLabel;
-use crate::pipeline::{Access, Command, Pipeline};
+use crate::pipeline::{Access, Command, MIN_CREDIT_BYTES, Pipeline};
 
 /// A command with at most this many keys starts without a check of the client buffers.
 const MAX_UNRESERVED_KEY_COUNT: usize = 16;
+/// The peak memory of one part: its command in a queue that has just doubled, its credit, and as much again
+/// for its request and reply on an owner. That may be this node, which also serves the parts of the others.
+const PART_BYTES: usize = 2 * Pipeline::<Part>::COMMAND_BYTES + 2 * MIN_CREDIT_BYTES;
 
 /// What the parts of one command share.
 pub(super) struct Forward {
@@ -85,7 +88,7 @@ impl Session {
         request: &Request<'_>,
         key_count: usize,
     ) -> Option<Flow> {
-        let needed_bytes = 2 * key_count.min(SLOT_COUNT) * Pipeline::<Part>::COMMAND_BYTES;
+        let needed_bytes = key_count.min(SLOT_COUNT) * PART_BYTES;
         let has_room = key_count <= MAX_UNRESERVED_KEY_COUNT
             || self.reply_gate.has_room(&self.worker.server.client_memory, needed_bytes);
         (!has_room).then(|| self.wait_for_memory(request, needed_bytes))
