@@ -399,3 +399,18 @@ async def test_a_pipeline_that_keeps_getting_replies_outlasts_the_socket_timeout
     await pool.run_pipeline(pool.pack_commands([("PING",)] * 1600), 1600, replies)
     await pool.close()
     assert len(replies) == 1600
+
+
+async def test_the_socket_timeout_runs_from_the_latest_reply(
+    url: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    pool, replies = PipelinePool([url], 1, {"socket_timeout": 4}), list[Any]()
+
+    async def delay_reply(item_count: int) -> None:
+        await asyncio.sleep(0.5 if item_count < 10 else 60)
+
+    monkeypatch.setattr("tierkv.pipeline_pool.yield_if_due", delay_reply)
+    with pytest.raises(redis.TimeoutError):
+        await pool.run_pipeline(pool.pack_commands([("PING",)] * 20), 20, replies)
+    await pool.close()
+    assert len(replies) == 10

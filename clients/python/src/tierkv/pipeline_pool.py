@@ -1,7 +1,8 @@
 """Pipelines on pooled asyncio connections. Unlike those of redis-py, they are never resent."""
 
 import asyncio
-from collections.abc import Collection, Iterable, Sequence
+import time
+from collections.abc import Awaitable, Collection, Iterable, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -16,8 +17,6 @@ from tierkv.entry_connections import (
 from tierkv.requests import Command
 
 _ITEMS_PER_YIELD = 64
-# A timer for each reply would double a pipeline's CPU time. One for all would fail a slowed pipeline.
-_REPLIES_PER_TIMEOUT = 256
 
 
 async def yield_if_due(item_count: int) -> None:
@@ -35,6 +34,29 @@ class Route:
     excluded_node_ids: Collection[str | None] = ()
     connection: EntryConnection | None = None
     is_sent: bool = False
+
+
+class _ProgressTimer:
+    """A timeout that runs from the latest reply. A timer for each would double the CPU time."""
+
+    def __init__(self, timeout: float | None) -> None:
+        self._timeout, self.progress_time = timeout, time.monotonic()
+
+    async def wait_for(self, awaitable: Awaitable[None]) -> None:
+        if self._timeout is None:
+            return await awaitable
+        task = asyncio.ensure_future(awaitable)
+        try:
+            while (seconds := self.progress_time + self._timeout - time.monotonic()) > 0:
+                if (await asyncio.wait([task], timeout=seconds))[0]:
+                    return task.result()
+        finally:
+            if task.cancel():
+                await asyncio.gather(task, return_exceptions=True)
+            elif not task.cancelled():
+                # A cancellation of the caller can coincide with an error, which asyncio would log.
+                task.exception()
+        raise asyncio.TimeoutError
 
 
 class PipelinePool:
@@ -82,25 +104,21 @@ class PipelinePool:
     ) -> None:
         connection = self._connections.acquire_connection(is_hedge=route.is_hedge)
         route.connection = connection
-        is_reusable = False
+        is_reusable, timer = False, _ProgressTimer(self._timeout)
 
-        async def read_replies(first_index: int) -> None:
-            for _ in range(min(reply_count - first_index, _REPLIES_PER_TIMEOUT)):
-                replies.append(await read_reply(connection.redis))
-                await yield_if_due(len(replies))
-
-        async def start_pipeline() -> None:
+        async def run_exchange() -> None:
             await self._connections.prepare_connection(connection, is_hedge=route.is_hedge)
             if connection.node_id in route.excluded_node_ids:
                 raise NoOtherNodeError
             route.is_sent = True
             await connection.redis.send_packed_command(request)
-            await read_replies(0)
+            for _ in range(reply_count):
+                replies.append(await read_reply(connection.redis))
+                timer.progress_time = time.monotonic()
+                await yield_if_due(len(replies))
 
         try:
-            await asyncio.wait_for(start_pipeline(), self._timeout)
-            for index in range(_REPLIES_PER_TIMEOUT, reply_count, _REPLIES_PER_TIMEOUT):
-                await asyncio.wait_for(read_replies(index), self._timeout)
+            await timer.wait_for(run_exchange())
             is_reusable = True
         except NoOtherNodeError:
             is_reusable = True
