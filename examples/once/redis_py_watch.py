@@ -20,10 +20,12 @@ def run_watched_transaction(
 ) -> list[Any]:
     """Watch `key`, let `create_commands` read it, and return the replies of the commands.
 
-    The name of `client` must start with `tierkv-watch`.
+    The name of `client` must start with `tierkv-watch`. After an attempt without an outcome, any
+    error is the cause of an `IndeterminateError`.
     """
     deadline, request_id = time.monotonic() + RETRY_TIMEOUT_SECONDS, create_request_id()
     commands: Sequence[Command] | None = None
+    is_repeat = False
     while time.monotonic() < deadline:
         try:
             with client.pipeline() as pipeline:
@@ -36,15 +38,19 @@ def run_watched_transaction(
                     pipeline.execute_command(*command)
                 return list(pipeline.execute()[1:])
         except redis.WatchError as error:
-            if str(error) == CONFLICT_MESSAGE:
+            is_repeat = str(error) != CONFLICT_MESSAGE
+            if not is_repeat:
                 request_id, commands = create_request_id(), None
         except (redis.ConnectionError, redis.TimeoutError, redis.OutOfMemoryError):
-            pass
+            is_repeat |= commands is not None
         except redis.ResponseError as error:
             # The ID stays, because a delayed copy of the earlier attempt may still arrive.
             if str(error).startswith("NOWATCH"):
                 commands = None
             elif not any(code in str(error) for code in TRANSIENT_CODES):
+                if is_repeat:
+                    raise IndeterminateError(request_id) from error
                 raise
+            is_repeat = True
         time.sleep(0.05)
     raise IndeterminateError(request_id)

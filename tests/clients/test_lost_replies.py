@@ -5,6 +5,8 @@ from typing import Any
 
 import pytest
 import redis
+from redis.client import Pipeline
+from redis.exceptions import NoPermissionError
 
 import tierkv
 from closing_proxy import ClosingProxy
@@ -109,3 +111,22 @@ def test_the_watch_example_debits_once(
     with redis.Redis(HOST, proxy.port, client_name="tierkv-watch") as client:
         assert run_watched_transaction(client, key, create_debit) == [True, 3]
     assert not proxy.has_pending_fault and other_client.get(key) == b"900"
+
+
+def test_the_watch_example_reports_a_refused_repeat_as_indeterminate(
+    cluster: Cluster, proxies: dict[int, ClosingProxy], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    proxy, execute = proxies[cluster.proxy_ports[0]], Pipeline.execute
+
+    def refuse_repeat(pipeline: Pipeline) -> Any:
+        if not proxy.has_pending_fault:
+            raise NoPermissionError("this user may not write the key")
+        return execute(pipeline)
+
+    monkeypatch.setattr(Pipeline, "execute", refuse_repeat)
+    proxy.drop_reply(b"EXEC", b"*")
+    with redis.Redis(HOST, proxy.port, client_name="tierkv-watch") as client:
+        for expected in (tierkv.IndeterminateError, NoPermissionError):
+            with pytest.raises(expected):
+                run_watched_transaction(client, "refused", lambda _: [("INCR", "refused")])
+        assert client.get("refused") == b"1"
