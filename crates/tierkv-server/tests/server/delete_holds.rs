@@ -64,6 +64,24 @@ async fn write_whose_close_arrives_within_the_hold_undoes_no_kind_of_delete() {
     }
 }
 
+/// Known issue: journal/bugs/healthy-client-counts-as-abandoned.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the write of a healthy client was lost")]
+async fn known_bug_client_that_closes_without_reading_keeps_its_write() {
+    let node = start_single_node(ServerConfig::default()).await;
+    let mut client = open_idle_connection(&node, Port::Proxy).await;
+    assert_eq!(node.connect().call("DEL key").await, ":0");
+    sleep(IDLE_TIME).await;
+    client.send(&["SET key 1"]).await;
+    drop(client);
+    sleep(IDLE_TIME).await;
+    assert_eq!(
+        node.connect().call("GET key").await,
+        "$1",
+        "the write of a healthy client was lost"
+    );
+}
+
 #[tokio::test(start_paused = true)]
 async fn every_command_that_removes_data_starts_a_hold() {
     let cases: [(&str, &[&str]); 5] = [

@@ -228,6 +228,21 @@ async fn cluster_client_of_redis_py_7_is_refused_once_after_a_crash() {
     }
 }
 
+/// Known issue: journal/bugs/healthy-client-counts-as-abandoned.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "NOWATCH")]
+async fn known_bug_new_cluster_client_of_redis_py_7_commits_a_minute_after_a_crash() {
+    let deployment = Deployment::default();
+    let [former, nodes @ ..] = deployment.start_nodes::<3>().await;
+    let key = former.find_owned_key();
+    disconnect_node(&deployment, &former, &nodes);
+    sleep(Duration::from_secs(60)).await;
+    let owner = nodes.iter().find(|node| is_owner(node, &key)).unwrap();
+    let commands = ["CLIENT SETINFO LIB-NAME redis-py", "CLIENT SETINFO LIB-VER 7.0"];
+    check_transaction(&mut connect_with(owner, Port::Cluster, &commands).await, &key, COMMITTED)
+        .await;
+}
+
 /// The node has seen no crash of a peer, but has closed its own connections.
 #[tokio::test(start_paused = true)]
 async fn node_that_was_declared_failed_refuses_the_first_transaction_of_redis_py_7() {

@@ -264,3 +264,36 @@ async fn unsent_reply_extends_no_deadline_unless_it_fills_the_output() {
     assert!(replies[0].len() > 100_000 && replies[1].starts_with("-UNAVAILABLE"));
     assert!(start_time.elapsed() <= READ_LIMIT, "{:?}", start_time.elapsed());
 }
+
+/// Known issue: journal/bugs/long-pipeline-misses-read-deadline.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the cold read failed late")]
+async fn known_bug_cold_read_behind_a_long_pipeline_fails_in_time() {
+    let (deployment, [entry, owner, other]) = start_cold_nodes().await;
+    deployment.backend.set_faults([create_table_fault(Fault::Latency(Duration::from_millis(200)))]);
+    other.backend.set_client_faults([create_table_fault(Fault::Timeout)]);
+    let mut reads = vec![format!("STRLEN {}cold0", owner.find_owned_key()); 2000];
+    reads.push(format!("STRLEN {}cold0", other.find_owned_key()));
+    let start_time = Instant::now();
+    let mut replies = entry.connect_to_port(Port::Proxy).run_pipeline(&reads).await;
+    assert!(replies.pop().unwrap().starts_with("-UNAVAILABLE"));
+    assert!(replies.iter().all(|reply| reply == ":100001"));
+    assert!(start_time.elapsed() <= Duration::from_secs(2), "the cold read failed late");
+}
+
+/// Known issue: journal/bugs/long-pipeline-misses-read-deadline.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a read of a healthy owner failed")]
+async fn known_bug_failed_read_fails_no_later_read_of_a_healthy_owner() {
+    let (deployment, [entry, owner, other]) = start_cold_nodes().await;
+    deployment.backend.set_faults([create_table_fault(Fault::Latency(Duration::from_millis(200)))]);
+    other.backend.set_client_faults([create_table_fault(Fault::Timeout)]);
+    let mut reads = vec![format!("STRLEN {}cold0", owner.find_owned_key()); 20_000];
+    reads[0] = format!("STRLEN {}cold0", other.find_owned_key());
+    let replies = entry.connect_to_port(Port::Proxy).run_pipeline(&reads).await;
+    assert!(replies[0].starts_with("-UNAVAILABLE") && replies[1] == ":100001");
+    assert!(
+        replies[1..].iter().all(|reply| reply == ":100001"),
+        "a read of a healthy owner failed"
+    );
+}
