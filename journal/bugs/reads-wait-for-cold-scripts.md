@@ -1,9 +1,9 @@
-# A read waits for the cold script before it, so pipelines of such pairs are late or fail
+# A read waited for the cold script before it, so pipelines of such pairs were late or failed
 
 - ID: 0.3/cache-check-5, 0.3/cache-check-6
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: the two expected failures for cold scripts in `tests/known_bugs/test_outages.py`
+- Test: `reads_between_cold_scripts_load_and_fail_with_them`, `later_reads_are_no_older_than_a_script_that_reads_again` and `later_write_waits_for_a_read_that_reads_again` in `crates/tierkv-server/tests/server/read_only_scripts.rs`; the two tests of cold scripts and reads in `tests/known_bugs/test_outages.py`
 
 ## Symptom
 
@@ -11,8 +11,13 @@ A pipeline alternated `EVAL_RO` of a cold key with a read of the same slot. Thro
 
 ## Cause
 
-A script may read any key of its slot, so the next read waits for it (U6), and holds back all later commands. The pairs therefore load one at a time, and the later ones pass their deadline. The 2.5 s were not traced; no timer of the entry node covers `EVAL_RO`.
+A script may read any key of its slot, so the next read waited for it (U6), and held back all later commands. The pairs therefore loaded one at a time, and the later ones passed their deadline.
 
 ## Fix
 
-[Running such scripts on the published state](scripts-delay-reads-in-outage.md) did not remove that wait. A read could instead start at once, and read again after its script, as a later script does. That was not tried. Send the scripts of a pipeline before its reads.
+A plain read now starts at once, and reads again if an earlier script of its slot has, as a later script does.
+The test of the order changed in one expectation: with its planted bug, the final `GET` now goes back in time like the scripts before it.
+
+## Cost
+
+Such a read takes the slower path of a cold read, and its reply waits in the client buffers. So a read of over 64 KiB in RAM still waits for the script, as do transactions and reads behind an unanswered write.

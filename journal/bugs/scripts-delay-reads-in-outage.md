@@ -24,4 +24,4 @@ A read-only script runs on a read of the published state, with the deadlines of 
 ## Cost
 
 A later command of the same connection and slot waits for a script that loads rows, because that script may still read any key of the slot. A write was ordered behind it before, too.
-A script with a watch, or behind an unanswered write of its connection, still runs in the write queue. [Pairs of a cold script and a read](reads-wait-for-cold-scripts.md) remain slow.
+A script behind an unanswered write of its connection still runs in the write queue. [A plain read](reads-wait-for-cold-scripts.md) no longer waits.

@@ -3,8 +3,6 @@
 import signal
 import time
 
-import pytest
-
 from connection import Command, ErrorReply, list_errors
 from deployment import Deployment, check_promise
 
@@ -74,8 +72,7 @@ def list_read_pairs(keys: list[str], has_script: bool) -> list[Command]:
     return commands
 
 
-@pytest.mark.known_bug("0.3/cache-check-5")
-def test_known_bug_cold_scripts_and_reads_fail_in_time_on_the_endpoint_of_their_owner(
+def test_cold_scripts_and_reads_fail_in_time_on_the_endpoint_of_their_owner(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     deployment.create_cluster(1, 1, disk_cache=0)
@@ -92,8 +89,7 @@ def test_known_bug_cold_scripts_and_reads_fail_in_time_on_the_endpoint_of_their_
     check_promise(seconds < 2.2, f"the last read failed after {seconds:.1f} s")
 
 
-@pytest.mark.known_bug("0.3/cache-check-6")
-def test_known_bug_forwarded_cold_scripts_and_reads_succeed(
+def test_forwarded_cold_scripts_and_reads_succeed(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     cold_key, _ = create_cold_row(deployment)

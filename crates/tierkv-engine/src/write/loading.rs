@@ -242,16 +242,19 @@ impl Writer {
         waiting: WaitingRequest,
     ) {
         let slot = waiting.request.slot;
-        let slot_queue = self.start_loads(state, &waiting.request, waiting.request.get_keys());
+        let slot_queue =
+            self.start_loads(state, &waiting.request, waiting.request.get_keys(), false);
         slot_queue.requests.push_back(WaitingRequest { loaded_key_count: 0, ..waiting });
         self.evaluate_loaded_requests(state, slot);
     }
 
+    /// With `fills_cache`, the rows also enter the row cache.
     fn start_loads<'w, 'k>(
         self: &Arc<Self>,
         state: &'w mut WriteState,
         request: &WriteRequest,
         keys: impl Iterator<Item = Key<'k>>,
+        fills_cache: bool,
     ) -> &'w mut SlotQueue {
         let slot = request.slot;
         let mut slot_queue = state.slot_queues.remove(&slot).unwrap_or_default();
@@ -259,7 +262,7 @@ impl Writer {
             .map(|_| Arc::new(Semaphore::new(MAX_CONCURRENT_LOAD_COUNT)));
         for key in keys {
             let create_loaded_key = || LoadedKey {
-                state: self.start_load(state, key, request, permits.clone()),
+                state: self.start_load(state, key, request, permits.clone(), fills_cache),
                 use_count: 0,
                 earlier_failure: None,
                 reservation: self.context.engine.queue_memory.force_reserve(0),
@@ -268,7 +271,7 @@ impl Writer {
                 slot_queue.keys.entry(key.to_owned_key()).or_insert_with(create_loaded_key);
             if let (LoadState::Finished(Err(error)), 1..) = (&loaded.state, loaded.use_count) {
                 loaded.earlier_failure = Some((error.clone(), loaded.use_count));
-                loaded.state = self.start_load(state, key, request, permits.clone());
+                loaded.state = self.start_load(state, key, request, permits.clone(), fills_cache);
             }
             loaded.use_count += 1;
         }
@@ -281,6 +284,7 @@ impl Writer {
         key: Key<'_>,
         request: &WriteRequest,
         permits: Option<Arc<Semaphore>>,
+        fills_cache: bool,
     ) -> LoadState {
         // The key has no queued write, so every tree from now on holds its newest record, or a newer
         // one that `update_record` has already delivered.
@@ -293,6 +297,9 @@ impl Writer {
             }
             None => self.context.rows.get_tree(),
         };
+        let runs = (fills_cache && !request.replaces_records && !is_request(key.position))
+            .then(|| self.context.rows.create_view(&[key], |_| Ok(None)).ok()?.runs)
+            .flatten();
         state.next_load_id += 1;
         let (writer, key, load_id) = (self.clone(), key.to_owned_key(), state.next_load_id);
         let (mut start_time, timeout) =
@@ -306,8 +313,11 @@ impl Writer {
                 start_time = Instant::now().min(start_time + MAX_LOAD_DELAY);
             }
             let load = async {
-                let record = tree?.load(key.view(), start_time + timeout, kind).await?;
-                Ok(record.unwrap_or_else(|| Record::new_tombstone(key.view())))
+                let tree = runs.as_ref().map_or(tree, |runs| Ok(runs.tree.clone()))?;
+                let record = tree.load(key.view(), start_time + timeout, kind).await?;
+                let record = record.unwrap_or_else(|| Record::new_tombstone(key.view()));
+                runs.iter().for_each(|runs| writer.context.rows.fill_row(runs, record.view()));
+                Ok(record)
             };
             // Boxed, so that a task is small while it waits for a permit.
             let result = Box::pin(load).await;
@@ -401,7 +411,7 @@ impl Writer {
                 && let added_count @ 1.. = self.add_field_entry_keys(&mut waiting.request, inputs)
             {
                 let added_keys = waiting.request.read_keys.iter().rev().take(added_count);
-                self.start_loads(state, &waiting.request, added_keys.map(OwnedKey::view))
+                self.start_loads(state, &waiting.request, added_keys.map(OwnedKey::view), false)
                     .requests
                     .push_front(waiting);
                 continue;
@@ -430,7 +440,8 @@ impl Writer {
             } else {
                 waiting.reservation.force_grow(reserved_bytes);
                 waiting.loaded_key_count = 0;
-                self.start_loads(state, &waiting.request, waiting.request.get_keys())
+                // A script that finds further keys in each run would otherwise load all of them each time.
+                self.start_loads(state, &waiting.request, waiting.request.get_keys(), true)
                     .requests
                     .push_front(waiting);
             }

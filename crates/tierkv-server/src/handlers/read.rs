@@ -71,6 +71,9 @@ impl Session {
             return Ok(Flow::Blocked(Wait::Memory));
         }
         let slot = get_common_slot(request)?;
+        if self.read_scripts.is_running(slot) {
+            return Ok(self.start_following_read(request, slot));
+        }
         let held = match route_read(&mut self.router, &mut self.replies, request, slot) {
             Ok(held) => held,
             Err(flow) => return Ok(flow),
@@ -269,10 +272,20 @@ pub(crate) async fn finish_read(
 ) -> OperationResult {
     let render_reply = |snapshot: &Snapshot| render_snapshot(&worker, protocol, snapshot, &render);
     let snapshot = wait_for_snapshot(&worker, read, cost, deadlines, render_reply).await?;
-    check_reply_size(&worker, count_value_bytes(&snapshot))?;
+    render_loaded_rows(&worker, protocol, &snapshot, &render)
+}
+
+/// Returns the output of `render`, unless it is large and the client buffers are exhausted.
+pub(super) fn render_loaded_rows(
+    worker: &Worker,
+    protocol: Protocol,
+    snapshot: &Snapshot,
+    render: impl Fn(&Snapshot, &mut ReplyWriter<'_>),
+) -> OperationResult {
+    check_reply_size(worker, count_value_bytes(snapshot))?;
     // A reply can be much larger than its rows.
-    let reply = render_snapshot(&worker, protocol, &snapshot, &render);
-    check_reply_size(&worker, reply.len()).map(|()| reply)
+    let reply = render_snapshot(worker, protocol, snapshot, render);
+    check_reply_size(worker, reply.len()).map(|()| reply)
 }
 
 pub(super) fn check_reply_size(worker: &Worker, byte_count: usize) -> Result<(), Failure> {
@@ -379,7 +392,7 @@ pub(crate) fn create_renderer(
     }
 }
 
-fn count_value_bytes(snapshot: &Snapshot) -> usize {
+pub(super) fn count_value_bytes(snapshot: &Snapshot) -> usize {
     snapshot.records.iter().flatten().map(|record| record.view().get_value_length()).sum()
 }
 

@@ -16,7 +16,7 @@ impl Session {
     pub(super) fn can_use_published_state(&self, script: &Script) -> bool {
         let is_unused =
             |key: &OwnedKey| self.replies.writes.get_key_use(key.position) == KeyUse::None;
-        script.is_read_only() && script.read_keys.iter().all(is_unused)
+        script.is_read_only() && script.watches.is_empty() && script.read_keys.iter().all(is_unused)
     }
 
     /// Takes `script` unless routing blocks it.

@@ -77,7 +77,7 @@ async fn later_reads_are_no_older_than_a_script_that_reads_again() {
         client.send(&[&*slow, &fast, &fast, "GET {t}hot"]).await;
         sleep(Duration::from_millis(10)).await;
         assert_eq!(node.connect().call("SET {t}hot new").await, "+OK");
-        for expected in ["$new", expected, expected, "$new"] {
+        for expected in ["$new", expected, expected, expected] {
             assert_eq!(client.receive().await, expected);
         }
     }
@@ -97,33 +97,52 @@ async fn cold_scripts_of_one_pipeline_load_together_and_fail_together() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn long_chain_of_cold_keys_ends_in_time_and_its_repeat_continues() {
-    let node = start_cold_node(Fault::Latency(Duration::from_millis(10))).await;
-    let script = "local\ti=0\tfor\t_=1,100\tdo\ti=redis.call('GET','{t}'..i)end\treturn\ti";
-    let mut client = node.connect();
-    for (name, expected) in [
-        ("EVAL", "-ERR the script uses too many keys that it does not declare"),
-        ("EVAL_RO", "-UNAVAILABLE the keys that the script"),
-    ] {
-        client.check_pipeline(&[(&format!("{name} {script} 1 {{t}}hot"), expected)]).await;
+async fn reads_between_cold_scripts_load_and_fail_with_them() {
+    for (fault, expected) in
+        [(Fault::Latency(Duration::from_millis(300)), "$"), (Fault::Timeout, "-UNAVAILABLE")]
+    {
+        for port in [Port::Cluster, Port::Proxy] {
+            let (node, start_time) = (start_cold_node(fault).await, Instant::now());
+            let pairs = (0..50).flat_map(|index| {
+                [
+                    format!("{READ_SCRIPT} {{t}}{index} {{t}}{index}"),
+                    format!("GET {{t}}{}", 50 + index),
+                ]
+            });
+            let replies = node.connect_to_port(port).run_pipeline(&Vec::from_iter(pairs)).await;
+            assert!(replies.iter().all(|reply| reply.starts_with(expected)), "{replies:?}");
+            assert!(start_time.elapsed() < Duration::from_secs(2), "{:?}", start_time.elapsed());
+        }
     }
-    let call = format!("EVAL_RO {script} 1 {{t}}hot");
-    client.call(&call).await;
-    assert_eq!(client.call(&call).await, "$100");
 }
 
-/// Known issue: journal/bugs/script-fails-with-few-undeclared-keys.md
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a script may use 100 undeclared keys")]
-async fn known_bug_writing_script_follows_a_chain_of_cold_keys() {
-    let node = start_cold_node(Fault::Latency(Duration::from_millis(10))).await;
+async fn later_write_waits_for_a_read_that_reads_again() {
+    let node = start_cold_node(Fault::Latency(Duration::from_millis(300))).await;
+    let script = format!("{READ_SCRIPT} {{t}}0 {{t}}1");
+    let commands = [&*script, "MGET {t}hot {t}2", "SET {t}hot new", "GET {t}hot"];
+    assert_eq!(node.connect().run_pipeline(&commands).await, ["$2", "*[$old $3]", "+OK", "$new"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_chain_of_cold_keys_ends_in_time_and_its_repeats_continue() {
     let script = "local\ti=0\tfor\t_=1,100\tdo\ti=redis.call('GET','{t}'..i)end\treturn\ti";
-    let reply = node.connect().call(&format!("EVAL {script} 1 {{t}}hot")).await;
-    assert_eq!(reply, "$100", "a script may use 100 undeclared keys");
+    for (name, max_attempt_count) in [("EVAL", 4), ("EVAL_RO", 3)] {
+        let node = start_cold_node(Fault::Latency(Duration::from_millis(10))).await;
+        let (mut client, call) = (node.connect(), format!("{name} {script} 1 {{t}}hot"));
+        let mut replies = Vec::new();
+        while replies.len() < max_attempt_count {
+            let start_time = Instant::now();
+            replies.push(client.call(&call).await);
+            assert!(start_time.elapsed() < Duration::from_secs(2), "{:?}", start_time.elapsed());
+        }
+        assert!(replies[0].starts_with("-UNAVAILABLE the keys that the script"), "{replies:?}");
+        assert_eq!(replies.last().unwrap(), "$100", "{replies:?}");
+    }
 }
 
-#[tokio::test(start_paused = true)]
-async fn long_script_ends_although_writes_keep_changing_its_keys() {
+/// Returns whether the script has returned to the write queue, where it occupies the event loop.
+async fn run_long_script_with_changing_keys() -> bool {
     let node = start_cold_node(Fault::Latency(Duration::from_millis(200))).await;
     let (mut client, mut writer) = (node.connect(), node.connect());
     let script = "for\ti=1,1e6\tdo\tend\tlocal\tk='hot'for\ti=1,3\tdo\tk=redis.call('GET','{t}'..k)end\treturn\tk";
@@ -140,7 +159,57 @@ async fn long_script_ends_although_writes_keep_changing_its_keys() {
         () = change_pointer => panic!("the script has not ended"),
     };
     assert!(reply.strip_prefix('$').is_some_and(|text| text.parse::<u32>().is_ok()), "{reply}");
-    assert!(take_probe_counts().contains_key("server.script_returns_to_write_queue"));
+    take_probe_counts().contains_key("server.script_returns_to_write_queue")
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_script_ends_although_writes_keep_changing_its_keys() {
+    assert!(run_long_script_with_changing_keys().await);
+}
+
+/// Known issue: journal/bugs/read-only-script-blocks-event-loop.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a long script ran on the event loop")]
+async fn known_bug_long_script_with_changing_keys_leaves_the_event_loop() {
+    assert!(!run_long_script_with_changing_keys().await, "a long script ran on the event loop");
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_script_in_a_watched_transaction_leaves_the_event_loop() {
+    let nodes: [_; 3] = Deployment::default().start_nodes().await;
+    nodes[0].connect_to_port(Port::Proxy).call("SET k 1").await;
+    for node in &nodes {
+        for keys in ["0", "1 k"] {
+            take_probe_counts();
+            let script =
+                format!("EVAL_RO for\ti=1,1e6\tdo\tend\treturn(redis.call('GET','k')) {keys}");
+            let steps =
+                [("WATCH k", "+OK"), ("MULTI", "+OK"), (&script, "+QUEUED"), ("EXEC", "*[$1]")];
+            node.connect_to_port(Port::Proxy).check_pipeline(&steps).await;
+            assert!(take_probe_counts().contains_key("server.script_leaves_event_loop"));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_before_or_during_a_read_only_script_fails_its_watch() {
+    for (bug, expected) in [(None, "*null"), (Some("script_ignores_watch"), "*[$1]")] {
+        plant_bug(bug);
+        for is_write_first in [true, false] {
+            let node = start_cold_node(Fault::Latency(Duration::from_millis(300))).await;
+            let (mut client, script) = (node.connect(), format!("{READ_SCRIPT} {{t}}0 {{t}}0"));
+            client.run_pipeline(&["WATCH {t}hot", "MULTI", &script]).await;
+            let execute = async {
+                sleep(Duration::from_millis(if is_write_first { 200 } else { 0 })).await;
+                client.call("EXEC").await
+            };
+            let write = async {
+                sleep(Duration::from_millis(10)).await;
+                node.connect().call("SET {t}hot new").await
+            };
+            assert_eq!(tokio::join!(biased; execute, write).0, expected);
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use smallvec::SmallVec;
 use tierkv_commands::{Protocol, ReplyWriter};
 use tierkv_engine::{Namespace, Read, ReadSequence, Snapshot, WriteError};
 use tierkv_format::OwnedKey;
 use tierkv_lua::Budget;
 use tierkv_runtime::instrument::record_probe;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 
 use super::rows::PublishedRows;
@@ -22,8 +24,8 @@ const MAX_INLINE_STEP_COUNT: u64 = 200_000;
 
 pub(super) struct Job {
     server: Arc<Server>,
-    /// Absent if the request has no key.
-    namespace: Option<Arc<Namespace>>,
+    /// With the request's slot. Absent if it has no key and no watch.
+    namespace: Option<(Arc<Namespace>, u16)>,
     pub protocol: Protocol,
     /// Its `read_keys` grow by the undeclared keys that the runs find.
     pub script: Script,
@@ -35,7 +37,7 @@ pub(super) struct Job {
 impl Job {
     pub fn new(
         server: Arc<Server>,
-        namespace: Option<Arc<Namespace>>,
+        namespace: Option<(Arc<Namespace>, u16)>,
         protocol: Protocol,
         script: Script,
     ) -> Self {
@@ -45,7 +47,9 @@ impl Job {
 
     /// Reads all keys that are known so far, at one instant.
     pub fn start_read(&self, sequence: &mut ReadSequence) -> Read {
-        let Some(namespace) = &self.namespace else { return Read::Ready(create_empty_snapshot()) };
+        let Some((namespace, _)) = &self.namespace else {
+            return Read::Ready(create_empty_snapshot());
+        };
         let keys = SmallVec::<[_; 4]>::from_iter(self.script.read_keys.iter().map(OwnedKey::view));
         namespace.read_in_sequence(&keys, sequence)
     }
@@ -59,8 +63,9 @@ impl Job {
             runner.budget = Budget::with_limit(MAX_INLINE_STEP_COUNT);
         }
         let keys = &self.script.read_keys;
-        let mut rows = (self.namespace.as_ref())
-            .map(|namespace| PublishedRows::new(namespace, *key_hasher, keys, snapshot));
+        let mut rows = (self.namespace.as_ref()).map(|(namespace, slot)| {
+            PublishedRows::new(namespace, *slot, *key_hasher, keys, snapshot)
+        });
         let (mut reply, time) = (Vec::new(), engine.get_time_source().get_time());
         let writer = &mut ReplyWriter::new(&mut reply, self.protocol)
             .with_max_reply_bytes(get_max_reply_bytes(client_memory));
@@ -76,17 +81,25 @@ impl Job {
         Ok(is_complete.then_some(reply))
     }
 
+    /// Waits for the right to call [`Self::run_on_thread`].
+    pub fn acquire_thread(
+        &self,
+    ) -> impl Future<Output = Result<OwnedSemaphorePermit, Failure>> + use<> {
+        let acquire = self.server.scripts.thread_permits.clone().acquire_owned();
+        timeout(self.server.config.write_timeout.get(), acquire).map(|permit| {
+            let permit = permit.ok().and_then(Result::ok);
+            permit.ok_or_else(|| Failure::unavailable("too many long scripts are running"))
+        })
+    }
+
     /// Like [`Self::run_once`], on another thread.
     pub async fn run_on_thread(
         mut self: Box<Self>,
         snapshot: Snapshot,
+        permit: OwnedSemaphorePermit,
     ) -> Result<(Box<Self>, Snapshot, Result<Option<Vec<u8>>, WriteError>), Failure> {
         record_probe("server.script_leaves_event_loop");
         let server = self.server.clone();
-        let acquire = server.scripts.thread_permits.clone().acquire_owned();
-        let permit = timeout(server.config.write_timeout.get(), acquire).await;
-        let permit =
-            permit.map_err(|_| Failure::unavailable("too many long scripts are running"))?;
         let run = move || {
             let (_permit, result) = (permit, self.run_once(&snapshot));
             (self, snapshot, result)

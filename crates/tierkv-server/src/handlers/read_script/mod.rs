@@ -1,6 +1,7 @@
 //! Requests whose Lua scripts change nothing (U6). Like other reads they use the published state, so they
 //! wait for no commit and hold no lock.
 
+mod following_read;
 mod job;
 mod rows;
 
@@ -8,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tierkv_cluster::{Confirmation, NamespaceGuard};
-use tierkv_commands::{CommandId, Protocol};
+use tierkv_commands::{CommandId, CommandKind, Protocol};
 use tierkv_engine::{Read, ReadError, ReadSequence, Snapshot};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tokio::sync::{Mutex, watch};
@@ -27,8 +28,9 @@ use crate::worker::Worker;
 const MAX_IMMEDIATE_RUN_COUNT: usize = 2;
 /// If this many long runs find further keys, writes may keep changing which keys the script needs.
 const MAX_DISCARDED_LONG_RUN_COUNT: usize = 2;
+const EMPTY_TRANSACTION_REPLY: &[u8] = b"*0\r\n";
 
-/// A connection's read-only scripts that may still read further keys of their slots.
+/// A connection's read-only scripts that may still read further keys of their slots, and the reads behind them.
 #[derive(Default)]
 pub(super) struct ReadScripts {
     /// The channel of each slot's last script. It closes when that script and those before it have ended,
@@ -42,29 +44,32 @@ pub(super) struct ReadScripts {
 
 impl ReadScripts {
     /// Returns whether `request` must wait, because an earlier script could still see its effect, or a
-    /// newer state than it does.
+    /// newer state than it does. Scripts and plain reads order themselves instead.
     #[inline]
     pub fn is_blocking(&mut self, request: &Request<'_>) -> bool {
         !self.last_scripts.is_empty()
             && request.command.id != CommandId::EvalRo
+            && request.command.kind != CommandKind::Read
             && request.first_key.is_some_and(|key| self.is_running(key.get_slot()))
     }
 
+    #[inline]
     pub fn is_running(&mut self, slot: u16) -> bool {
-        if self.last_scripts.get(&slot).is_some_and(|script| script.has_changed().is_err()) {
+        if self.last_scripts.is_empty() {
+            return false;
+        } else if self.last_scripts.get(&slot).is_some_and(|script| script.has_changed().is_err()) {
             self.last_scripts.remove(&slot);
         }
         self.last_scripts.contains_key(&slot) && !is_bug_planted("command_passes_read_script")
     }
 
-    /// Returns the channels of the new script and of its predecessor.
-    fn add_script(&mut self, slot: u16) -> (watch::Sender<bool>, Option<watch::Receiver<bool>>) {
+    fn add_request(&mut self, slot: u16) -> SlotOrder {
         if self.last_scripts.len() > self.sweep_threshold {
             self.last_scripts.retain(|_, script| script.has_changed().is_ok());
             self.sweep_threshold = 2 * self.last_scripts.len();
         }
-        let (sender, receiver) = watch::channel(false);
-        (sender, self.last_scripts.insert(slot, receiver))
+        let (has_read_again, receiver) = watch::channel(false);
+        SlotOrder { predecessor: self.last_scripts.insert(slot, receiver), has_read_again }
     }
 
     fn get_thread_turn(&mut self) -> Arc<Mutex<()>> {
@@ -92,7 +97,8 @@ impl Session {
         let (worker, turn) = (self.worker.clone(), self.read_scripts.get_thread_turn());
         self.replies.push_operation(CommandLabel::new(request, None), cost, async move {
             let _turn = turn.lock().await;
-            let (.., result) = Box::new(job).run_on_thread(create_empty_snapshot()).await?;
+            let permit = job.acquire_thread().await?;
+            let (.., result) = Box::new(job).run_on_thread(create_empty_snapshot(), permit).await?;
             let reply =
                 result.ok().flatten().expect("the second run has all steps, and needs no key");
             check_reply_size(&worker, reply.len()).map(|()| reply)
@@ -129,11 +135,14 @@ impl Session {
         }
         let (label, declared_count) =
             (CommandLabel::new(request, Some(slot)), script.read_keys.len());
-        let (server, namespace) = (self.worker.server.clone(), Some(namespace.clone()));
+        let (server, namespace) = (self.worker.server.clone(), Some((namespace.clone(), slot)));
+        let watch_check = script.take_watch_check();
         let mut job = Job::new(server, namespace, self.protocol, std::mem::take(script));
         let mut read = job.start_read(&mut self.read_sequence);
         for _ in 0..MAX_IMMEDIATE_RUN_COUNT {
-            let (Read::Ready(snapshot), false) = (&read, has_predecessor || job.is_long) else {
+            let (Read::Ready(snapshot), false) =
+                (&read, has_predecessor || job.is_long || watch_check.is_some())
+            else {
                 break;
             };
             if let Ok(Some(reply)) = job.run_once(snapshot) {
@@ -151,15 +160,15 @@ impl Session {
         }
         let cost =
             Cost { request_bytes: job.script.size_bytes, read_count: job.script.read_keys.len() };
-        let (has_read_again, predecessor) = self.read_scripts.add_script(slot);
         let operation = ScriptOperation {
             worker: self.worker.clone(),
             guard: held.guard.clone(),
+            slot,
+            watch_check,
             cost,
             deadlines,
             thread_turn: self.read_scripts.get_thread_turn(),
-            predecessor,
-            has_read_again,
+            order: self.read_scripts.add_request(slot),
         };
         let confirmation = held.guard.join_confirmation(request.batch.ticket);
         self.replies.push_operation(
@@ -171,15 +180,17 @@ impl Session {
     }
 }
 
-/// A request that waits for rows, for a thread, or for an earlier script of its slot.
+/// A request that waits for rows, for a thread, for an earlier script of its slot, or for its watches.
 struct ScriptOperation {
     worker: Arc<Worker>,
     guard: NamespaceGuard,
+    slot: u16,
+    /// The watches of a transaction, which are checked after its run.
+    watch_check: Option<Script>,
     cost: Cost,
     deadlines: ReadDeadlines,
     thread_turn: Arc<Mutex<()>>,
-    predecessor: Option<watch::Receiver<bool>>,
-    has_read_again: watch::Sender<bool>,
+    order: SlotOrder,
 }
 
 impl ScriptOperation {
@@ -189,12 +200,20 @@ impl ScriptOperation {
         read: Read,
         confirmation: Confirmation,
     ) -> OperationResult {
+        let protocol = job.protocol;
         let result = self.run_job(job, read).await;
         // After a failure, the later commands must still follow the earlier scripts.
-        self.wait_for_predecessor().await;
+        self.order.wait_for_predecessor().await;
         let (reply, required_clock_ms) = result?;
+        let _reservation = self.worker.server.client_memory.force_reserve(reply.len());
+        // A watch that holds now has held during the run.
+        if let Some(check) = self.watch_check.take() {
+            let check_reply = Box::pin(self.run_in_write_queue(check, protocol)).await?;
+            if check_reply != EMPTY_TRANSACTION_REPLY && !is_bug_planted("script_ignores_watch") {
+                return Ok(check_reply);
+            }
+        }
         let Self { worker, guard, deadlines, .. } = &self;
-        let _reservation = worker.server.client_memory.force_reserve(reply.len());
         finish_confirmation(worker, guard, confirmation, required_clock_ms, *deadlines).await?;
         Ok(reply)
     }
@@ -211,14 +230,15 @@ impl ScriptOperation {
             let result = if job.is_long {
                 // That read has loaded the rows. Keeping them during the wait would retain replaced versions.
                 drop(snapshot);
-                self.wait_for_predecessor().await;
+                self.order.wait_for_predecessor().await;
                 let _turn = self.thread_turn.lock().await;
-                self.has_read_again.send_replace(true);
+                let permit = job.acquire_thread().await?;
+                self.order.has_read_again.send_replace(true);
                 snapshot =
                     self.wait_for_snapshot(job.start_read(&mut ReadSequence::default())).await?;
                 long_run_count += 1;
                 let result;
-                (job, snapshot, result) = job.run_on_thread(snapshot).await?;
+                (job, snapshot, result) = job.run_on_thread(snapshot, permit).await?;
                 result
             } else {
                 job.run_once(&snapshot)
@@ -234,12 +254,13 @@ impl ScriptOperation {
                 Ok(Some(reply)) => {
                     check_reply_size(worker, reply.len())?;
                     let _reservation = worker.server.client_memory.force_reserve(reply.len());
-                    if !self.wait_for_predecessor().await {
+                    if !self.order.wait_for_predecessor().await {
                         return Ok((reply, required_clock_ms));
                     }
                     record_probe("server.script_follows_repeated_read");
                 }
                 Ok(None) if long_run_count >= MAX_DISCARDED_LONG_RUN_COUNT => {
+                    record_probe("server.script_returns_to_write_queue");
                     return Ok((
                         Box::pin(self.run_in_write_queue(job.script, job.protocol)).await?,
                         0,
@@ -247,7 +268,7 @@ impl ScriptOperation {
                 }
                 Ok(None) => tokio::task::yield_now().await,
             }
-            self.has_read_again.send_replace(true);
+            self.order.has_read_again.send_replace(true);
             read = job.start_read(&mut ReadSequence::default());
         }
     }
@@ -265,13 +286,19 @@ impl ScriptOperation {
     /// The write queue holds the later writes of the slot between two runs. The reply waits until the
     /// state that it used is published.
     async fn run_in_write_queue(&mut self, script: Script, protocol: Protocol) -> OperationResult {
-        record_probe("server.script_returns_to_write_queue");
-        self.wait_for_predecessor().await;
-        self.has_read_again.send_replace(true);
-        let slot = script.read_keys[0].view().get_slot();
-        run_queued_read(&self.worker, &self.guard, slot, script, protocol).await
+        self.order.wait_for_predecessor().await;
+        self.order.has_read_again.send_replace(true);
+        run_queued_read(&self.worker, &self.guard, self.slot, script, protocol).await
     }
+}
 
+/// The position of a request among the [`ReadScripts`] of its slot. Dropping it ends the request.
+struct SlotOrder {
+    predecessor: Option<watch::Receiver<bool>>,
+    has_read_again: watch::Sender<bool>,
+}
+
+impl SlotOrder {
     /// Returns whether an earlier script of the slot may have seen a newer state than this one has.
     async fn wait_for_predecessor(&mut self) -> bool {
         let Some(mut predecessor) = self.predecessor.take() else { return false };

@@ -23,15 +23,16 @@ pub(crate) struct PublishedRows<'a> {
 }
 
 impl<'a> PublishedRows<'a> {
-    /// `snapshot` has the records of `keys`, which share a slot.
+    /// `snapshot` has the records of `keys`, which are in `slot`.
     pub(super) fn new(
         namespace: &'a Arc<Namespace>,
+        slot: u16,
         hasher: KeyHasher,
         keys: &'a [OwnedKey],
         snapshot: &'a Snapshot,
     ) -> Self {
         Self {
-            slot: keys[0].view().get_slot(),
+            slot,
             time: TimeBounds { now_ms: snapshot.now_ms, latest_ms: snapshot.now_ms },
             namespace,
             hasher,

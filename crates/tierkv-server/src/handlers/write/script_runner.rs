@@ -71,7 +71,7 @@ impl Choices {
 /// What the discarded runs of one request have used.
 #[derive(Default)]
 pub(crate) struct EarlierRuns {
-    /// The runs use the published state, whose loads fill the row cache.
+    /// The runs use the published state, so no write waits for them.
     is_published: bool,
     run_count: u32,
     second_run_time: Option<Instant>,
@@ -125,12 +125,8 @@ impl<'a> ScriptRunner<'a> {
             && earlier.second_run_time.get_or_insert_with(Instant::now).elapsed() > max_time
             && run_count >= MIN_RUN_COUNT_LIMIT
         {
-            return Err(match earlier.is_published {
-                // A repeat finds the loaded keys in RAM.
-                true => WriteError::Read(TreeError::Unavailable(SLOW_LOADS_ERROR.into()).into()),
-                // Each repeat would start from nothing, and delay the slot again.
-                false => WriteError::TooLarge(UNDECLARED_KEYS_ERROR),
-            });
+            // A repeat finds the loaded keys in RAM.
+            return Err(WriteError::Read(TreeError::Unavailable(SLOW_LOADS_ERROR.into()).into()));
         }
         let choices =
             Choices { seed_count: 0, time_count: 0, ..earlier.choices.take().unwrap_or_default() };
