@@ -1,19 +1,33 @@
-# In an outage, a write to an owner that fails closes its connection
+# In an outage, a write to an owner that failed closed its connection
 
 - ID: 0.3/N30
-- State: open
+- State: fixed
 - Found by: the fault benchmark, which counted 107,000 to 187,000 writes as lost with their connections
-- Test: the expected failure `test_known_bug_write_to_an_owner_that_fails_in_an_outage_gets_a_reply` in `tests/known_bugs/test_connections.py`
+- Test: `crates/tierkv-server/tests/server/late_responses.rs`, and `test_write_to_an_owner_that_fails_in_an_outage_gets_a_reply` in `tests/known_bugs/test_connections.py`
 
 ## Symptom
 
-The store hangs, and the owner of a forwarded write is killed. The entry node closes the client's connection instead of answering, so all of its other unanswered commands are lost too. Without the kill, the write gets `INDETERMINATE`.
+The store hangs, and the owner of a forwarded write is killed. The entry node closed the client's connection instead of answering, so all of its other unanswered commands were lost too, and a library that resends them applied writes twice. Without the kill, the write gets `INDETERMINATE`.
 
 ## Cause
 
-Rule F6 answers a lost write only once it can no longer start: its owner has fenced the link, or a higher epoch is active. In an outage no node can take over, so neither happens. The test shows this close; that it explains the benchmark's counts is inferred.
+Rule F6 answered a lost write only once its owner had fenced the link, or a higher epoch was active. In an outage no node can take over, so neither happens. The test shows this close; that it explains the benchmark's counts is inferred.
 
 ## Fix
 
-None is built. An earlier reply would let a frozen owner start the write after the client's next one, which the planted bug `indeterminate_after_broken_link` shows.
-The write's deadline does not exclude that, because a frozen machine's clock can stop. A proof that the owner's process has exited would cover only kills, and was not tried.
+A forwarded write now expires 1.5 times `write_timeout` after its arrival, and its entry node answers `INDETERMINATE` after 1.6 times. The owner's existing deadline was no proof, for three reasons:
+
+| Gap | Rule |
+|---|---|
+| The owner may have a longer `write_timeout` | The write carries that of its entry node |
+| A suspension stops the monotonic clock | The expiry is on the boot clock. A suspension of over 0.1 s ends the link, so that its later writes get their whole time |
+| The owner may pause after it has read its clock for a batch | It reads the clock again under the locks of the write's slot and keys |
+
+A proof without a clock was examined and dropped. A3 refuses the lost write behind any conflicting one, if the two are ordered by times that the owner itself has reported. But it lets increments pass each other, and idle links would have needed another round trip.
+
+## Cost
+
+Eight bytes and one clock reading for each forwarded write.
+
+The order of such a write now rests on the boot clock, as `node forget` does. If a hypervisor hides a suspension, the write can start after a later one, in the moment before the resumed owner learns that it was declared failed. The close did not prevent that either; it only made no statement.
+An owner of 0.3.0 applies only its own deadline, so keep `write_timeout` equal during that upgrade.

@@ -43,8 +43,7 @@ def test_known_bug_asyncio_pipeline_stops_at_its_timeout(
     asyncio.run(abandon_pipeline())
 
 
-@pytest.mark.known_bug("0.3/N30")
-def test_known_bug_write_to_an_owner_that_fails_in_an_outage_gets_a_reply(
+def test_write_to_an_owner_that_fails_in_an_outage_gets_a_reply(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     deployment.create_cluster(3, 3)
@@ -61,8 +60,7 @@ def test_known_bug_write_to_an_owner_that_fails_in_an_outage_gets_a_reply(
     check_promise(reply is not None, "the node closed the connection")
 
 
-@pytest.mark.known_bug("0.3/core2-4")
-def test_known_bug_forwarded_write_is_answered_in_time_on_a_slow_link(
+def test_forwarded_write_is_answered_in_time_on_a_slow_link(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     subprocess.run(["ip", "link", "set", "lo", "mtu", "1500", "gso_max_segs", "1"], check=True)
@@ -80,7 +78,6 @@ def test_known_bug_forwarded_write_is_answered_in_time_on_a_slow_link(
     reader.send_commands([("GET", f"{tag}large" if has_trigger else f"{tag}small")])
     time.sleep(0.2)
     start_time = time.monotonic()
-    with suppress(ConnectionError):
-        writer.run_command("SET", f"{tag}small", 1)
+    writer.run_command("SET", f"{tag}small", 1)
     seconds = time.monotonic() - start_time
     check_promise(seconds < 5, f"the write took {seconds:.1f} s")

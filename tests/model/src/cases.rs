@@ -98,6 +98,7 @@ pub fn list_cases() -> Vec<Case> {
             RetryKeepsLaterReads,
             BrokenLinkIsEvidence,
             WriteAfterRefusedWrite,
+            OwnerIgnoresExpiry,
         ]
     }));
     cases.extend(list_small_cases("entry reads", crate::entry_reads::EntryReads, {

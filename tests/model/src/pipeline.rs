@@ -22,6 +22,7 @@ pub enum Defect {
     RetryKeepsLaterReads,
     BrokenLinkIsEvidence,
     WriteAfterRefusedWrite,
+    OwnerIgnoresExpiry,
 }
 
 #[derive(Clone, Copy)]
@@ -54,6 +55,8 @@ struct Attempt {
     progress: Progress,
     /// The entry node has the outcome.
     is_reported: bool,
+    /// The write has passed its expiry on the owner, and its reply deadline on the entry node.
+    is_expired: bool,
 }
 
 #[derive(Clone, Debug, Default, Hash, PartialEq)]
@@ -113,8 +116,13 @@ impl Pipeline {
             if open_stream.is_none() {
                 state.streams.push(Stream { epoch: state.known_epoch, ..Stream::default() });
             }
-            let attempt =
-                Attempt { index, has_predecessor, progress: Progress::Sent, is_reported: false };
+            let attempt = Attempt {
+                index,
+                has_predecessor,
+                progress: Progress::Sent,
+                is_reported: false,
+                is_expired: false,
+            };
             state.streams.last_mut().expect("a stream is open").attempts.push(attempt);
             state.commands[index].progress = Progress::Sent;
         });
@@ -170,7 +178,7 @@ impl Pipeline {
                 state.streams[stream_index].has_refusal = None
             });
         }
-        for (offset, &Attempt { index, has_predecessor, progress, .. }) in
+        for (offset, &Attempt { index, has_predecessor, progress, is_expired, .. }) in
             stream.attempts.iter().enumerate()
         {
             let Command { is_write, progress: entry_progress } = state.commands[index];
@@ -209,7 +217,10 @@ impl Pipeline {
                     !has_refusal || self.has_defect(Defect::OwnerContinuesAfterRefusal)
                 }
             };
-            if stream.epoch == state.epoch && !stream.is_fenced && (!has_predecessor || may_follow)
+            if stream.epoch == state.epoch
+                && !stream.is_fenced
+                && (!is_expired || self.has_defect(Defect::OwnerIgnoresExpiry))
+                && (!has_predecessor || may_follow)
             {
                 steps.add(stream.epoch, "accepts a command", |state| {
                     if is_write {
@@ -233,6 +244,17 @@ impl Pipeline {
             stream.attempts.iter().enumerate().filter(|(_, attempt)| !attempt.is_reported);
         for (rank, (offset, &Attempt { index, progress, .. })) in attempts.enumerate() {
             let is_write = state.commands[index].is_write;
+            let report_outcome = |state: &mut State, progress| {
+                state.commands[index].progress = progress;
+                state.streams[stream_index].attempts[offset].is_reported = true;
+                state.streams.retain(|stream| stream.is_link_broken || stream.is_in_flight());
+            };
+            if is_write && rank == 0 {
+                steps.add(ENTRY_NODE, "ends a write at its deadline", |state| {
+                    state.streams[stream_index].attempts[offset].is_expired = true;
+                    report_outcome(state, Progress::Indeterminate);
+                });
+            }
             let is_repeated = !is_write
                 && state.commands[..index]
                     .iter()
@@ -249,11 +271,7 @@ impl Pipeline {
                 _ if is_repeated => Progress::NotApplied,
                 progress => progress,
             };
-            steps.add(ENTRY_NODE, "learns an outcome", |state| {
-                state.commands[index].progress = progress;
-                state.streams[stream_index].attempts[offset].is_reported = true;
-                state.streams.retain(|stream| stream.is_link_broken || stream.is_in_flight());
-            });
+            steps.add(ENTRY_NODE, "learns an outcome", |state| report_outcome(state, progress));
         }
     }
 }

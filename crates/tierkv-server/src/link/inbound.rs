@@ -21,6 +21,7 @@ use super::framing::{FrameQueue, RequestTrailer, ResponseTrailer, take_frame};
 use super::handshake::{HANDSHAKE_TIMEOUT, authenticate_link, confirm_link};
 use super::relay::{RELAY_REQUEST, start_relay};
 use super::{LinkFence, LinkVersion};
+use crate::connection::BootClockLead;
 use crate::server::Server;
 use crate::worker::Worker;
 
@@ -119,6 +120,7 @@ pub(super) struct InboundEnd {
     handler: Box<dyn RequestHandler>,
     sender: LinkIdentity,
     incarnation: Arc<Incarnation>,
+    boot_clock_lead: BootClockLead,
     /// The requests that need a response.
     request_count: u64,
     duration_since_output: Duration,
@@ -179,6 +181,7 @@ async fn establish_link(worker: Arc<Worker>, mut stream: PeerStream) -> io::Resu
         handler: crate::connection::create_request_handler(worker, link.clone()),
         sender: hello.sender,
         incarnation: server.cluster.get_incarnation(),
+        boot_clock_lead: BootClockLead::measure(&server.env),
         request_count: 0,
         duration_since_output: Duration::ZERO,
     });
@@ -259,6 +262,7 @@ impl InboundEnd {
 
     pub fn check_timeouts(&mut self, has_partial_request: bool) -> io::Result<()> {
         self.check_incarnations()?;
+        self.boot_clock_lead.check_suspension(&self.registration.server.env)?;
         let mut state = self.registration.link.state.lock();
         if std::mem::take(&mut state.has_sent) {
             self.duration_since_output = Duration::ZERO;

@@ -247,6 +247,14 @@ impl<T> Pipeline<T> {
         index
     }
 
+    /// Returns the first unfinished command and the ID of its link, if it is in flight.
+    #[inline]
+    pub fn find_leading_flight(&mut self) -> Option<(CommandNumber, u64)> {
+        let index = self.find_first_unfinished();
+        let State::Sent(stream_index) = self.commands.get(index)?.state else { return None };
+        Some((self.first_number + index as u64, self.streams[stream_index as usize].link_id))
+    }
+
     /// Returns when to dispatch again, if no other event comes first.
     #[inline]
     pub fn get_next_deadline(&mut self, read_timeout: Duration) -> Option<Instant> {

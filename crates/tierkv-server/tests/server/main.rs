@@ -34,6 +34,7 @@ mod key_copies;
 mod keyless_scripts;
 mod keyspace;
 mod large_value_limit;
+mod late_responses;
 mod late_script_deletes;
 mod libraries;
 mod limits;

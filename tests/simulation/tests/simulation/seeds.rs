@@ -43,7 +43,7 @@ const REQUIRED_PROBES: &str = "
     server.delegation_refused server.entry_round_confirmed server.entry_round_failed
     server.forwarded_command_held server.forwarded_watch_lost server.forwarded_write_overtaken
     server.link_of_failed_incarnation server.lost_write_fenced_by_epoch
-    server.lost_write_fenced_by_owner server.disconnect_for_unsettled_write
+    server.lost_write_fenced_by_owner server.lost_write_expired
     simulation.erasure_checked simulation.erasure_complete simulation.rollback_refused
     simulation.scan_checked
     engine.cached_row_pruned engine.expired_read_waits_for_commit engine.monotonic_gap

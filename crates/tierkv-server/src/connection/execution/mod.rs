@@ -3,6 +3,7 @@
 mod outcomes;
 mod slot_reservations;
 mod stream;
+mod write_expiry;
 
 use std::sync::Arc;
 use std::task::{Context, Wake};
@@ -13,6 +14,7 @@ use parking_lot::Mutex;
 
 pub(crate) use self::slot_reservations::SlotReservations;
 use self::stream::{Stream, StreamKey};
+pub(crate) use self::write_expiry::BootClockLead;
 use super::forwarding::LegacyHandler;
 use crate::handlers::{LinkWatches, start_replica_batch};
 use crate::link::{
@@ -65,6 +67,7 @@ struct Origin {
     peer_address: Arc<str>,
     fence: LinkFence,
     watches: Arc<Mutex<LinkWatches>>,
+    boot_clock_lead: BootClockLead,
 }
 
 /// The latest stream that has ended on a thread. The next one reuses it while it is in the CPU's caches.
@@ -89,8 +92,9 @@ impl Executor {
         let (streams, woken) = Default::default();
         let spare_stream = worker.spare_stream.lock().upgrade().unwrap_or_default();
         *worker.spare_stream.lock() = Arc::downgrade(&spare_stream);
+        let boot_clock_lead = BootClockLead::measure(&worker.server.env);
         Self {
-            origin: Origin { worker, peer_address, fence, watches },
+            origin: Origin { worker, peer_address, fence, watches, boot_clock_lead },
             streams,
             spare_stream,
             woken,

@@ -306,7 +306,7 @@ impl Stream {
             } else if refusal.is_none() && command.access.needs_credit() {
                 credit_bytes = credit_bytes.saturating_sub(self.last_reply_bytes);
                 has_read |= command.access == Access::PlainRead;
-                has_late_read |= command.load_timeout_us.is_some();
+                has_late_read |= command.load_timeout_us.is_some() && command.write.is_none();
                 has_dependent_read |= command.predecessor.is_some();
             }
             self.record_start(origin, index, &command, refusal);
@@ -390,6 +390,8 @@ impl Stream {
         if !may_start {
             return Poll::Pending;
         }
+        session.write_gate.expiry_time =
+            context.origin.boot_clock_lead.find_write_expiry(command, batch.arrival.time);
         session.begin_forwarded_command(
             command,
             credit_bytes.max(if context.allows_overdraft { usize::MAX } else { MIN_CREDIT_BYTES }),

@@ -1,6 +1,7 @@
 //! Sends the batches of a connection, one request for each.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
@@ -48,8 +49,8 @@ pub(super) struct Flights {
     pub mailbox: Arc<Mailbox>,
     /// The first event, if it waits for its entry round. Later ones wait too, which keeps their order.
     pub unconfirmed_event: Option<(u64, LinkEvent)>,
-    /// Each yields the key of a lost flight, and whether its writes can no longer start.
-    pub settlements: Option<FuturesUnordered<BoxFuture<'static, (usize, bool)>>>,
+    /// Each yields the key of a lost flight once its writes can no longer start.
+    pub settlements: Option<FuturesUnordered<BoxFuture<'static, usize>>>,
     /// Runs the commands for this node that could not start in place.
     pub local_executor: Option<Box<Executor>>,
     pub local_responses: Vec<(u64, Vec<u8>, bool)>,
@@ -141,9 +142,11 @@ impl Forwarder {
                 });
             }
         }
+        let write_timeout = self.write_deadlines.record_flight(server, flights.is_empty());
+        let write_timeout = link.as_ref().map(|_| write_timeout);
         let descriptors = commands.map(|(number, command)| {
             (
-                describe_command(server, pipeline, number, command, now),
+                describe_command(server, pipeline, number, command, write_timeout, now),
                 self.requests.get_bytes(&command.payload.request),
             )
         });
@@ -182,17 +185,20 @@ impl Forwarder {
     }
 }
 
+/// `write_timeout` is present if `command` goes to another node.
 #[inline(always)]
 fn describe_command(
     server: &Server,
     pipeline: &Pipeline<Part>,
     number: CommandNumber,
     command: &Command<Part>,
+    write_timeout: Option<Duration>,
     now: Instant,
 ) -> ForwardedCommand {
     let part = &command.payload;
     let (client_timeout, load_timeout) =
         pipeline.get_owner_timeouts(command, server.config.read_timeout.get(), now);
+    let load_timeout = if part.write.is_some() { write_timeout } else { load_timeout };
     ForwardedCommand {
         number,
         slot: command.slot,

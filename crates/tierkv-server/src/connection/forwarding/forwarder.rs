@@ -14,6 +14,7 @@ use super::command_wait::CommandWait;
 use super::destinations::{NodeEnvironment, UsedLinks};
 use super::flights::Flights;
 use super::hedging::Hedges;
+use super::lost_writes::WriteDeadlines;
 use super::merge::{Merge, SplitCommand};
 use super::remote_watch::RemoteWatch;
 use super::request_log::{RequestLog, StoredRequest};
@@ -85,6 +86,7 @@ pub(crate) struct Forwarder {
     pub(super) pipeline: Pipeline<Part>,
     pub(super) flights: Flights,
     pub(super) hedges: Hedges,
+    pub(super) write_deadlines: WriteDeadlines,
     /// By sequence number.
     pub(super) split_commands: BTreeMap<u64, SplitCommand>,
     /// The memory of the parts and of `split_commands`, outside `pipeline`.
@@ -107,6 +109,7 @@ impl Forwarder {
             pipeline: Pipeline::default(),
             flights: Flights::default(),
             hedges: Hedges::default(),
+            write_deadlines: WriteDeadlines::default(),
             split_commands: BTreeMap::new(),
             heap_bytes: 0,
             unaccepted_bytes: 0,
@@ -247,7 +250,7 @@ impl Forwarder {
         self.pipeline.record_output(is_output_full, Instant::now);
     }
 
-    /// Returns whether anything happened. After an error, the connection must close without a reply.
+    /// Returns whether anything happened.
     #[inline]
     pub(in crate::connection) fn poll_commands(
         &mut self,
@@ -256,7 +259,7 @@ impl Forwarder {
     ) -> io::Result<bool> {
         let now = Instant::now();
         state.replies.max_held_bytes = state.limits.reply_bytes;
-        let mut has_progress = self.poll_responses(context, state, now)?;
+        let mut has_progress = self.poll_responses(context, state, now);
         has_progress |= self.poll_hedges(context, state, now);
         let check_count = state.gate.get_finished_check_count();
         if std::mem::replace(&mut self.finished_check_count, check_count) != check_count {
@@ -284,14 +287,22 @@ impl Forwarder {
             self.fail_part(number, failure, state);
             has_progress = true;
         }
-        Ok(has_progress || self.poll_timer(context, worker, now))
+        let (has_failed, write_deadline) = self.expire_writes(state, now);
+        Ok(has_progress || has_failed || self.poll_timer(context, worker, write_deadline, now))
     }
 
-    /// Returns whether the pipeline's next deadline has passed.
+    /// Returns whether `write_deadline` or the pipeline's next deadline has passed.
     #[inline]
-    fn poll_timer(&mut self, context: &mut Context<'_>, worker: &Worker, now: Instant) -> bool {
+    fn poll_timer(
+        &mut self,
+        context: &mut Context<'_>,
+        worker: &Worker,
+        write_deadline: Option<Instant>,
+        now: Instant,
+    ) -> bool {
         let read_timeout = worker.server.config.read_timeout.get();
-        let deadlines = [self.pipeline.get_next_deadline(read_timeout), self.hedges.pass_time];
+        let deadlines =
+            [self.pipeline.get_next_deadline(read_timeout), self.hedges.pass_time, write_deadline];
         let Some(deadline) = deadlines.into_iter().flatten().min() else { return false };
         let timer = self.timer.get_or_insert_with(|| Box::pin(sleep_until(deadline)));
         // An early wake-up is harmless, and cheaper than moving the timer for each fetch.

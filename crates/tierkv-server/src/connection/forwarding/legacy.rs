@@ -112,7 +112,7 @@ impl Command {
             was_overtaken: command.write.is_some_and(|write| write.was_overtaken),
             is_continuation: (command.write)
                 .is_some_and(|write| write.inherited == Some(AdmissionResult::Queued)),
-            load_timeout_us: command.load_timeout_us,
+            load_timeout_us: command.load_timeout_us.filter(|_| command.write.is_none()),
             drop_erased_writes: command.drop_erased_writes,
         }
     }

@@ -1,19 +1,18 @@
 //! Reports the outcomes of a connection's batches to its pipeline, and their replies to its reply queue.
 
 use std::collections::BTreeMap;
-use std::io;
 use std::ops::Range;
 use std::task::{Context, Poll};
 
 use futures::{FutureExt, StreamExt};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
 use super::forwarder::{ConnectionState, Forwarder, Part};
 use super::legacy::convert_response;
 use super::lost_writes::wait_until_settled;
 use crate::connection::AdmissionResult;
-use crate::connection::write_gate::{MAX_CONTINUATION_COUNT, get_reply_deadline};
+use crate::connection::write_gate::MAX_CONTINUATION_COUNT;
 use crate::failure::{Cause, Failure};
 use crate::handlers::add_once_element;
 use crate::link::{LinkError, LinkEvent, ResponseHeader, decode_outcome};
@@ -27,7 +26,7 @@ impl Forwarder {
         context: &mut Context<'_>,
         state: &mut ConnectionState<'_>,
         now: Instant,
-    ) -> io::Result<bool> {
+    ) -> bool {
         let mut has_progress = false;
         while let Poll::Ready((tag, event)) = (self.flights.unconfirmed_event.take())
             .map_or_else(|| self.flights.mailbox.poll_event(context), Poll::Ready)
@@ -57,13 +56,8 @@ impl Forwarder {
             }
         }
         while let Some(settlements) = &mut self.flights.settlements
-            && let Poll::Ready(Some((key, is_settled))) = settlements.poll_next_unpin(context)
+            && let Poll::Ready(Some(key)) = settlements.poll_next_unpin(context)
         {
-            if !is_settled {
-                // A write may still start, so no reply to it or to a later command would be safe.
-                record_probe("server.disconnect_for_unsettled_write");
-                return Err(io::Error::other("a forwarded write has no known outcome"));
-            }
             for number in self.pipeline.close_batch(&self.flights.running.remove(key).batch) {
                 self.pipeline.try_finish_command(number, true, now);
                 let failure = Failure::Indeterminate("the link to the owner of the slot was lost");
@@ -71,7 +65,7 @@ impl Forwarder {
             }
             has_progress = true;
         }
-        Ok(has_progress)
+        has_progress
     }
 
     fn apply_response(
@@ -177,14 +171,14 @@ impl Forwarder {
     ) {
         self.pipeline.record_batch_end(&self.flights.running[key].batch);
         let Some(error) = error else { return drop(self.flights.running.remove(key)) };
-        let (server, mut writes, mut arrival_time) = (&state.worker.server, BTreeMap::new(), now);
+        let (server, mut writes, mut arrival_time) = (&state.worker.server, BTreeMap::new(), None);
         for number in self.pipeline.close_batch(&self.flights.running[key].batch) {
             let command = self.pipeline.get_command(number);
             if let Some(write) = &command.payload.write
                 && error == LinkError::Lost
                 && !is_bug_planted("repeat_lost_write")
             {
-                arrival_time = arrival_time.min(write.arrival.time);
+                arrival_time = arrival_time.max(Some(write.arrival.time));
                 let latest = writes.entry(server.slot_map.get_namespace(command.slot)).or_default();
                 *latest = (command.epoch, command.slot).max(*latest);
             } else {
@@ -192,15 +186,14 @@ impl Forwarder {
             }
         }
         let flight = &self.flights.running[key];
-        let Some(link) = flight.link.clone().filter(|_| !writes.is_empty()) else {
+        let Some((link, arrival_time)) = flight.link.clone().zip(arrival_time) else {
             assert!(writes.is_empty(), "this node has reported no outcome for a write");
             return drop(self.flights.running.remove(key));
         };
-        let deadline = get_reply_deadline(server, arrival_time);
-        let settlement =
-            timeout_at(deadline, wait_until_settled(state.worker.clone(), link, writes));
+        let deadline = self.write_deadlines.get_reply_deadline(arrival_time);
+        let settlement = wait_until_settled(state.worker.clone(), link, writes, deadline);
         let settlements = self.flights.settlements.get_or_insert_default();
-        settlements.push(settlement.map(move |result| (key, result.is_ok())).boxed());
+        settlements.push(settlement.map(move |()| key).boxed());
     }
 
     #[inline]

@@ -2,6 +2,8 @@
 //!
 //! A broken link is no evidence: the request may still be in the owner's socket buffer.
 
+mod deadlines;
+
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::sync::Arc;
@@ -11,8 +13,9 @@ use futures::future::join_all;
 use tierkv_cluster::Route;
 use tierkv_format::NamespaceId;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout_at};
 
+pub(super) use self::deadlines::WriteDeadlines;
 use super::legacy::{convert_response, encode_request};
 use crate::link::{
     BatchHeader, ForwardedCommand, Link, LinkEvent, Mailbox, ResponseHeader, decode_outcome,
@@ -23,11 +26,12 @@ use crate::worker::Worker;
 const PROBE_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Returns once each write that was sent on `lost_link` is in the commit order or never will be.
-/// `writes` has the highest named epoch and a slot for each namespace. The caller bounds the wait.
+/// `writes` has the highest named epoch and a slot for each namespace. All have expired by `deadline`.
 pub(super) async fn wait_until_settled(
     worker: Arc<Worker>,
     lost_link: Arc<Link>,
     writes: BTreeMap<NamespaceId, (u64, u16)>,
+    deadline: Instant,
 ) {
     let (worker, lost_link, links) = (&worker, &lost_link, &worker.server.links);
     let settle_namespace = |(namespace, (epoch, slot)): (NamespaceId, (u64, u16))| async move {
@@ -55,8 +59,10 @@ pub(super) async fn wait_until_settled(
         }
         record_probe("server.lost_write_fenced_by_epoch");
     };
-    if !is_bug_planted("indeterminate_after_broken_link") {
-        join_all(writes.into_iter().map(settle_namespace)).await;
+    if !is_bug_planted("indeterminate_after_broken_link")
+        && timeout_at(deadline, join_all(writes.into_iter().map(settle_namespace))).await.is_err()
+    {
+        record_probe("server.lost_write_expired");
     }
 }
 

@@ -1,0 +1,137 @@
+//! A forwarded write gets a reply by its deadline, and cannot start after that (F6).
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use tierkv_runtime::instrument::plant_bug;
+use tierkv_runtime::{Clock, Env, Executor, SeededRandom, TaskClass};
+use tierkv_server::Port;
+use tierkv_store::{Fault, FaultRule};
+use tokio::time::{sleep, timeout};
+
+use crate::client::Client;
+use crate::harness::{Deployment, Node};
+use crate::proxy_deadlines::start_distant_nodes;
+
+const CLIENT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Returns a key of `owner`, which has the value 0, and the connection to `entry` that has stored it.
+async fn create_counter(entry: &Node, owner: &Node) -> (String, Client) {
+    let (key, mut client) = (owner.find_owned_key(), entry.connect_to_port(Port::Proxy));
+    // Without a handshake, or behind a `SET`, A8 would hold the next write and hide a defect of F6.
+    client.call("PING").await;
+    assert_eq!(client.call(&format!("INCRBY {key} 0")).await, ":0");
+    (key, client)
+}
+
+async fn expect_indeterminate(client: &mut Client) {
+    let reply = timeout(CLIENT_TIMEOUT, client.receive()).await.expect("the reply took over 5 s");
+    assert!(reply.starts_with("-INDETERMINATE"), "{reply}");
+}
+
+/// Returns an entry node with a `write_timeout` of 1 s, and an owner with 60 s. No third node relays or ejects.
+async fn start_nodes_with_unequal_timeouts(deployment: &mut Deployment) -> [Node; 2] {
+    deployment.has_standbys = false;
+    let mut nodes = Vec::new();
+    for (index, timeout_seconds) in (0..).zip([1, 60]) {
+        deployment.server_config.write_timeout = Duration::from_secs(timeout_seconds).into();
+        nodes.push(deployment.start_node(index).await);
+    }
+    sleep(Duration::from_secs(30)).await;
+    nodes.try_into().ok().unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_to_an_owner_that_fails_in_an_outage_get_replies() {
+    let deployment = Deployment::default();
+    let [entry, owner, other] = start_distant_nodes(&deployment, 1).await;
+    let (key, mut client) = create_counter(&entry, &owner).await;
+    let (cached_key, _) = create_counter(&entry, &other).await;
+    deployment.backend.set_faults([FaultRule::new(Fault::Timeout)]);
+    client.send(&[format!("INCR {key}")]).await;
+    sleep(Duration::from_millis(100)).await;
+    deployment.network.partition(&[owner.peer_address], &[entry.peer_address, other.peer_address]);
+    client.send(&[format!("INCR {key}"), format!("GET {cached_key}")]).await;
+    expect_indeterminate(&mut client).await;
+    expect_indeterminate(&mut client).await;
+    assert_eq!(client.receive().await, "$0");
+    assert_eq!(client.call("PING").await, "+PONG");
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_response_on_a_live_link_is_discarded() {
+    let mut deployment = Deployment::default();
+    let [entry, owner] = start_nodes_with_unequal_timeouts(&mut deployment).await;
+    let (key, mut client) = create_counter(&entry, &owner).await;
+    deployment.backend.set_faults([FaultRule::new(Fault::Unavailable)]);
+    client.send(&[format!("INCR {key}")]).await;
+    expect_indeterminate(&mut client).await;
+    deployment.backend.set_faults([]);
+    assert_eq!(client.call(&format!("INCRBY {key} 10")).await, ":11");
+}
+
+#[tokio::test(start_paused = true)]
+async fn owner_with_a_longer_write_timeout_starts_no_write_after_its_reply() {
+    for (bug, expected) in [(None, "$10"), (Some("no_write_expiry"), "$11")] {
+        plant_bug(bug);
+        let mut deployment = Deployment::default();
+        let [entry, owner] = start_nodes_with_unequal_timeouts(&mut deployment).await;
+        let (key, mut client) = create_counter(&entry, &owner).await;
+        // No new link can carry a fence.
+        deployment.network.block_connections(entry.peer_address, owner.peer_address);
+        client.send(&[format!("INCR {key}")]).await;
+        expect_indeterminate(&mut client).await;
+        // Increments do not conflict, so A3 lets the lost one follow.
+        let mut direct_client = owner.connect();
+        direct_client.call(&format!("INCRBY {key} 10")).await;
+        deployment.network.heal();
+        sleep(CLIENT_TIMEOUT).await;
+        assert_eq!(direct_client.call(&format!("GET {key}")).await, expected, "{bug:?}");
+    }
+}
+
+/// A machine whose boot clock leads its other clocks by `suspension_ms`.
+struct Machine {
+    env: Env,
+    suspension_ms: AtomicU64,
+}
+
+impl Clock for Machine {
+    fn get_unix_ms(&self) -> u64 {
+        self.env.get_unix_ms()
+    }
+
+    fn get_boot_instant(&self) -> tokio::time::Instant {
+        self.env.get_boot_instant()
+            + Duration::from_millis(self.suspension_ms.load(Ordering::Relaxed))
+    }
+}
+
+impl Executor for Machine {
+    fn spawn(&self, _class: TaskClass, future: BoxFuture<'static, ()>) {
+        tokio::spawn(future);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn suspension_of_an_owner_counts_for_the_expiry_of_a_write() {
+    let mut deployment = Deployment::default();
+    let machine = Arc::new(Machine { env: Env::for_test(1), suspension_ms: 0.into() });
+    deployment.node_envs[1] =
+        Env::new(machine.clone(), Arc::new(SeededRandom::new(1)), machine.clone());
+    let [entry, owner, _other] = start_distant_nodes(&deployment, 1).await;
+    let (key, mut client) = create_counter(&entry, &owner).await;
+    deployment.network.block_streams(entry.peer_address, owner.peer_address);
+    client.send(&[format!("INCR {key}")]).await;
+    sleep(Duration::from_millis(5)).await;
+    machine.suspension_ms.store(5000, Ordering::Relaxed);
+    deployment.network.heal();
+    let reply = client.receive().await;
+    assert!(reply.starts_with('-'), "{reply}");
+    sleep(CLIENT_TIMEOUT).await;
+    // The next link counts from the new lead of the boot clock.
+    let reply = entry.connect_to_port(Port::Proxy).call(&format!("INCRBY {key} 10")).await;
+    assert_eq!(reply, ":10");
+}
