@@ -126,8 +126,7 @@ def test_migration_accepts_a_resp3_url(deployment: Deployment, has_trigger: bool
     check_promise(status == 0, f"exit status {status}: {output}")
 
 
-@pytest.mark.known_bug("0.3/migrate-interrupt")
-def test_known_bug_migration_survives_a_pause_while_it_waits_for_its_source(
+def test_migration_survives_a_pause_while_it_waits_for_its_source(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     deployment.create_cluster()

@@ -2,6 +2,7 @@
 
 #![forbid(unsafe_code)]
 
+mod connection;
 mod durable_file;
 mod erasure_case;
 mod export;
@@ -19,6 +20,7 @@ mod snapshot_file;
 mod sorter;
 mod warm;
 
+pub use connection::Connection;
 pub use erasure_case::{CaseOptions, EraseSummary, ErasureReport, check_case, erase_case};
 pub use export::{ExportOptions, ExportSummary, export_cluster};
 pub use export_output::ExportOutput;

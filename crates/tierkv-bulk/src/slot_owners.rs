@@ -7,8 +7,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use redis::{Connection, FromRedisValue, RedisError, Value};
+use redis::{FromRedisValue, RedisError, Value};
 use tierkv_format::FeatureSet;
+
+use crate::Connection;
 
 pub const RETRIED_CODES: [&str; 5] = ["MOVED", "TRYAGAIN", "OOM", "UNAVAILABLE", "INDETERMINATE"];
 const RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -178,7 +180,7 @@ impl<'a> OwnerMap<'a> {
 #[cfg(test)]
 mod tests {
     use std::io::{BufRead, BufReader, Write};
-    use std::net::TcpListener;
+    use std::net::{TcpListener, TcpStream};
 
     use super::*;
 
@@ -196,7 +198,6 @@ mod tests {
                     let reply = match &*line {
                         "SLOTS" => &slots,
                         "PING" => ping_reply,
-                        "SETINFO" => "+OK",
                         _ => continue,
                     };
                     write!(&stream, "{reply}\r\n").unwrap();
@@ -212,7 +213,7 @@ mod tests {
         let successor_port = start_node(None, "+PONG");
         let connect = |address: &str, _| {
             let address = address.replace("successor", &format!("127.0.0.1:{successor_port}"));
-            Ok(redis::Client::open(format!("redis://{address}"))?.get_connection()?)
+            Ok(Connection::new(TcpStream::connect(address)?, 0))
         };
         let owners = OwnerMap::fetch(&connect, "successor").unwrap();
         owners.load_owners(&format!("127.0.0.1:{}", start_node(Some(isolated_port), ""))).unwrap();

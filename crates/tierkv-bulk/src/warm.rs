@@ -8,10 +8,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressStyle};
-use redis::Connection;
 use tierkv_format::Position;
 use tierkv_format::key::{SLOT_COUNT, get_position_slot, get_slot_positions};
 
+use crate::Connection;
 use crate::slot_owners::{Connect, OwnerMap, fetch_owners, is_transient};
 
 const CONNECTIONS_PER_NODE: usize = 4;

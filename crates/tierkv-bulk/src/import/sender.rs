@@ -12,6 +12,7 @@ use tierkv_format::Feature;
 use super::chunk::{BadRow, Chunk, Origin, Transaction};
 use super::state::{ImportState, Target};
 use super::summary::{ImportSummary, RowOutcome};
+use crate::Connection;
 use crate::slot_owners::{
     ClusterIdentity, Connect, OwnerMap, RETRIED_CODES, describe_error, parse_features,
     parse_identity,
@@ -42,7 +43,7 @@ pub struct ClusterClock {
 }
 
 impl ClusterClock {
-    fn fetch(connection: &mut redis::Connection) -> Result<Self> {
+    fn fetch(connection: &mut Connection) -> Result<Self> {
         let (seconds, microseconds): (u64, u64) = redis::cmd("TIME").query(connection)?;
         Ok(Self { unix_ms: seconds * 1000 + microseconds / 1000, reply_time: Instant::now() })
     }

@@ -5,11 +5,12 @@ use std::sync::Mutex;
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
-use redis::{Connection, FromRedisValue};
+use redis::FromRedisValue;
 use tierkv_format::{NamespaceId, Position};
 
 use super::owners::{STALL_TIMEOUT, create_command};
 use super::{CONCURRENT_REQUEST_COUNT, OwnerClient, run_in_parallel};
+use crate::Connection;
 use crate::slot_owners::is_transient;
 
 /// The fastest of these replies determines the error of the start time.

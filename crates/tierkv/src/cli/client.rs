@@ -4,15 +4,13 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use redis::{
-    Client, ClientTlsConfig, Connection, ConnectionAddr, IntoConnectionInfo, RedisConnectionInfo,
-    TlsCertificates,
-};
+use redis::RedisConnectionInfo;
+use tierkv_bulk::Connection;
 
+use super::client_connection::{create_tls_config, open_connection};
 use super::cluster_check::ClusterCheck;
 use super::settings::read_password_variable;
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 pub const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -45,7 +43,7 @@ fn read_file(path: &Path) -> Result<Vec<u8>> {
 
 /// The library repeats its cause, and reports a timeout as `EAGAIN`.
 /// An I/O error stays one, because long jobs retry those.
-fn convert_error(error: redis::RedisError) -> anyhow::Error {
+pub fn convert_error(error: redis::RedisError) -> anyhow::Error {
     let message =
         if error.is_timeout() { "it did not answer in time".into() } else { error.to_string() };
     if error.is_io_error() { std::io::Error::other(message).into() } else { anyhow!(message) }
@@ -56,47 +54,37 @@ pub fn parse_host_and_port(address: &str) -> Result<(String, u16)> {
     Ok((host.trim_matches(['[', ']']).to_owned(), port.parse().context("expected HOST:PORT")?))
 }
 
-pub fn open_connection(client: &Client, reply_timeout: Duration) -> Result<Connection> {
-    let connection = client.get_connection_with_timeout(CONNECT_TIMEOUT).map_err(convert_error)?;
-    connection.set_read_timeout(Some(reply_timeout))?;
-    connection.set_write_timeout(Some(reply_timeout))?;
-    Ok(connection)
-}
-
 impl ClientOptions {
-    fn create_client(&self, address: &str) -> Result<Client> {
-        let (host, port) = parse_host_and_port(address)?;
+    fn connect_with_credentials(
+        &self,
+        address: &str,
+        reply_timeout: Duration,
+    ) -> Result<Connection> {
         let password = match &self.password_file {
             Some(path) => Some(String::from_utf8(read_file(path)?)?),
             None => read_password_variable()?,
         };
-        let mut settings = RedisConnectionInfo::default().set_skip_set_lib_name();
+        let mut settings = RedisConnectionInfo::default();
         if let Some(password) = password {
             settings = settings.set_password(password.trim_end_matches(['\r', '\n']));
         }
         if let Some(user) = &self.user {
             settings = settings.set_username(user);
         }
-        if !self.tls && self.tls_ca.is_none() && self.tls_certificate.is_none() {
-            let info = ConnectionAddr::Tcp(host, port).into_connection_info()?;
-            return Ok(Client::open(info.set_redis_settings(settings))?);
+        let mut tls_config = None;
+        if self.tls || self.tls_ca.is_some() || self.tls_certificate.is_some() {
+            let identity = match (&self.tls_certificate, &self.tls_key) {
+                (Some(certificate), Some(key)) => Some((read_file(certificate)?, read_file(key)?)),
+                _ => None,
+            };
+            let authority = self.tls_ca.as_deref().map(read_file).transpose()?;
+            tls_config = Some(create_tls_config(authority, identity)?);
         }
-        let client_tls = match (&self.tls_certificate, &self.tls_key) {
-            (Some(certificate), Some(key)) => Some(ClientTlsConfig {
-                client_cert: read_file(certificate)?,
-                client_key: read_file(key)?,
-            }),
-            _ => None,
-        };
-        let root_cert = self.tls_ca.as_deref().map(read_file).transpose()?;
-        let address = ConnectionAddr::TcpTls { host, port, insecure: false, tls_params: None };
-        let info = address.into_connection_info()?.set_redis_settings(settings);
-        Ok(Client::build_with_tls(info, TlsCertificates { client_tls, root_cert })?)
+        open_connection(address, tls_config, &settings, reply_timeout)
     }
 
     fn connect_unchecked(&self, address: &str, reply_timeout: Duration) -> Result<Connection> {
-        self.create_client(address)
-            .and_then(|client| open_connection(&client, reply_timeout))
+        self.connect_with_credentials(address, reply_timeout)
             .with_context(|| format!("cannot connect to {address}"))
     }
 

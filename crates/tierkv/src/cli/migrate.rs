@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result, bail};
-use redis::{Client, ConnectionAddr, IntoConnectionInfo};
+use redis::{ConnectionAddr, IntoConnectionInfo};
 use tierkv_bulk::{Migration, MigrationOptions, abort_migrations};
 
-use super::client::{ClientOptions, open_connection, parse_host_and_port};
+use super::client::ClientOptions;
+use super::client_connection::{create_tls_config, open_connection};
 use super::print_line;
 use super::system::StopSignals;
 
@@ -47,22 +48,15 @@ pub async fn run_migrate(args: MigrateArgs) -> Result<()> {
     // The message omits the URL, which may hold a password.
     const INVALID_URL: &str = "--from: expected redis://HOST:PORT or rediss://HOST:PORT";
     let source = source_url.into_connection_info().ok().context(INVALID_URL)?;
-    // The replies and the change feed are parsed as RESP2.
-    let settings = source.redis_settings().clone().set_protocol(redis::ProtocolVersion::RESP2);
-    let source = source.set_redis_settings(settings);
-    let (ConnectionAddr::Tcp(host, port) | ConnectionAddr::TcpTls { host, port, .. }) =
-        source.addr()
-    else {
-        bail!(INVALID_URL);
+    let (host, port, tls_config) = match source.addr() {
+        ConnectionAddr::Tcp(host, port) => (host, port, None),
+        ConnectionAddr::TcpTls { host, port, insecure: false, .. } => {
+            (host, port, Some(create_tls_config(None, None)?))
+        }
+        _ => bail!(INVALID_URL),
     };
     let connect_source = |address: &str, timeout| {
-        let mut node = source.addr().clone();
-        if let ConnectionAddr::Tcp(host, port) | ConnectionAddr::TcpTls { host, port, .. } =
-            &mut node
-        {
-            (*host, *port) = parse_host_and_port(address)?;
-        }
-        open_connection(&Client::open(source.clone().set_addr(node))?, timeout)
+        open_connection(address, tls_config.clone(), source.redis_settings(), timeout)
             .with_context(|| format!("cannot connect to {address}"))
     };
     let migration = Migration::connect(

@@ -4,6 +4,7 @@ mod admin;
 mod backup;
 mod bulk;
 mod client;
+mod client_connection;
 mod cluster_check;
 mod cluster_settings;
 mod dev;

@@ -7,11 +7,12 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use redis::{Connection, ConnectionLike, Value, from_redis_value};
+use redis::{ConnectionLike, Value, from_redis_value};
 use tierkv_commands::MirroredDeletes;
 
 use super::reusable_connection::ReusableConnection;
 use super::server::{Content, Keys, Row, RowReader};
+use crate::Connection;
 use crate::members::count_members;
 
 const INVALIDATION_CHANNEL: &str = "__redis__:invalidate";

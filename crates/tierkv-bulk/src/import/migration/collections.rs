@@ -3,12 +3,13 @@
 use std::sync::LazyLock;
 
 use anyhow::{Context, Result};
-use redis::{Connection, Value};
+use redis::Value;
 use tierkv_format::RecordKind;
 use tierkv_format::collection::Entry;
 use tierkv_format::record::MAX_VALUE_BYTES;
 
 use super::server::{Content, Row};
+use crate::Connection;
 use crate::import::state::ImportId;
 use crate::members::{MembersError, encode_members};
 

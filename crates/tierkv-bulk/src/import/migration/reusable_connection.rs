@@ -3,8 +3,9 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use redis::{Connection, InfoDict};
+use redis::InfoDict;
 
+use crate::Connection;
 use crate::slot_owners::Connect;
 
 /// It is below the shortest `timeout` of a server, which is 1 s.

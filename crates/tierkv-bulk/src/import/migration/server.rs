@@ -5,11 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use redis::{Connection, InfoDict, Value, from_redis_value};
+use redis::{InfoDict, Value, from_redis_value};
 use tierkv_format::{RecordKind, get_slot};
 
 use super::collections::{parse_collection, plan_pipelines};
 use super::reusable_connection::{REPLY_TIMEOUT, ReusableConnection};
+use crate::Connection;
 use crate::import::sender::{STALL_TIMEOUT, Sender};
 use crate::slot_owners::{Connect, fetch_owners, is_transient};
 

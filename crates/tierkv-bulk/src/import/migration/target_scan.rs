@@ -6,12 +6,12 @@
 use std::ops::Range;
 
 use anyhow::{Context, Result};
-use redis::Connection;
 use tierkv_commands::scan_cursor::{decode_cursor, encode_cursor};
 use tierkv_format::key::{get_position_slot, get_slot_positions};
 use tierkv_format::{Position, SLOT_COUNT, get_slot};
 
 use super::server::{Keys, PIPELINE_KEY_COUNT, fetch_scan_page, run_with_retries};
+use crate::Connection;
 use crate::slot_owners::{OwnerMap, is_transient};
 
 pub struct TargetScan<'a> {

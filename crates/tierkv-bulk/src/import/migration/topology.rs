@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 
 use anyhow::{Context, Result, ensure};
-use redis::{Connection, ConnectionLike, InfoDict};
+use redis::{ConnectionLike, InfoDict};
 use tierkv_format::ledger::MIRROR_IDS;
 
 use super::server::Server;
+use crate::Connection;
 
 /// What one source node reports.
 struct NodeView {
