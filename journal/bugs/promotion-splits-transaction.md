@@ -1,9 +1,9 @@
 # A promotion can keep one row of a transaction, and lose the others
 
 - ID: 0.3/tools2-3
-- State: open
+- State: partly fixed
 - Found by: an independent model tester of the operator's tools
-- Test: the expected failure `test_known_bug_promotion_applies_no_transaction_in_part` in `tests/known_bugs/test_backups.py`
+- Test: `tests/simulation/tests/simulation/backups/transactions.rs`; `test_promotion_applies_no_transaction_in_part` and the expected failure `test_known_bug_promotion_applies_no_transaction_of_a_former_owner_in_part` in `tests/known_bugs/test_backups.py`
 
 ## Symptom
 
@@ -15,10 +15,16 @@ The journal has the whole row of a delete, with the effects of the earlier trans
 
 ## Fix
 
-None yet. Each design that was examined breaks another promise; none was built:
+The owner keeps the results of each transaction with several rows in RAM, until a pass has copied them. A delete that leaves a value in one of those rows journals all of them in its slot (Z13).
+
+The bug remains if the namespace changes its owner between the transaction and the delete, without a pass between them, and beyond the memory limit. Logs do not show which rows belong to one transaction. The other designs break other promises:
 
 - Applying only the removal to the copy's row splits the deleting transaction itself, if that also writes or moves data. Taking its whole rows brings the earlier effects back.
 - Journaling every transaction with several rows, and waiting for that, fails them all while the backup is down. Without the wait, a failover or a full queue loses the entries, and the next delete splits them again.
 - Holding a delete until a pass has copied the earlier transactions of its slot takes 20 s, far beyond `write_timeout`.
 
 `promote --cutover` is not affected.
+
+## Cost
+
+With a backup, such a transaction copies its rows once more. They take up to 32 MiB of a node's write queue, or a sixteenth of it. A delete can have to upload them, and a restore after a promotion leaves their keys, as it does those of deletes.

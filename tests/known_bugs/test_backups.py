@@ -214,9 +214,8 @@ def test_known_bug_loss_of_the_last_journal_object_is_detected(
     check_delete_holds(deployment, backup, has_trigger)
 
 
-@pytest.mark.known_bug("0.3/tools2-3")
-def test_known_bug_promotion_applies_no_transaction_in_part(
-    deployment: Deployment, has_trigger: bool
+def check_transaction_is_whole(
+    deployment: Deployment, has_trigger: bool, has_restart: bool
 ) -> None:
     _, backup = start_with_backup(deployment)
     keys = ["{a}debit", "{a}credit"]
@@ -226,11 +225,27 @@ def test_known_bug_promotion_applies_no_transaction_in_part(
         ("HINCRBY", key, "balance", amount) for key, amount in zip(keys, (-30, 30), strict=True)
     ]
     deployment.connect().run_transaction(transfer)
+    if has_restart:
+        deployment.stop_nodes()
+        deployment.start_nodes()
     if has_trigger:
         deployment.retry_commands([("HDEL", keys[0], "note")])
     assert try_promotion(deployment, backup, "--accept-lost-writes")
     balances = deployment.retry_commands([("HGET", key, "balance") for key in keys])
     check_promise(sum(map(int, balances)) == 200, f"the balances are {balances}")
+
+
+def test_promotion_applies_no_transaction_in_part(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    check_transaction_is_whole(deployment, has_trigger, has_restart=False)
+
+
+@pytest.mark.known_bug("0.3/tools2-3")
+def test_known_bug_promotion_applies_no_transaction_of_a_former_owner_in_part(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    check_transaction_is_whole(deployment, has_trigger, has_restart=True)
 
 
 def check_forgotten_backup(

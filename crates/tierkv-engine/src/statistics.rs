@@ -37,7 +37,7 @@ define_statistics! {
         is_backup_failing: bool => Gauge,
         /// Whether the backup belongs to another bucket, of which this one is a copy.
         is_backup_foreign: bool => Gauge,
-        /// The memory of the committed deletes that wait for their upload to the backup.
+        /// The memory of the committed deletes that wait for their upload to the backup, and of the transactions that they may need.
         backup_queue_bytes: u64 => Gauge,
         /// The buckets from before a promotion, and the detached backups. Erasure waits until they are forgotten.
         former_store_count: u64 => Gauge.with_name("former_stores"),

@@ -11,6 +11,7 @@ use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_runtime::{MemoryPool, Reservation, yield_if_due};
 use tokio::sync::watch;
 
+use super::transaction_rows::TransactionRows;
 use crate::error::WriteError;
 use crate::write::{Progress, WriteContext};
 
@@ -18,6 +19,8 @@ use crate::write::{Progress, WriteContext};
 const MAX_PUBLISHED_BYTES: usize = 64 << 20;
 /// The journal takes at most the write queue's memory divided by this, so that other writes continue.
 const POOL_SHARE_DIVISOR: usize = 4;
+/// Beyond this, a promotion can keep a further transaction in part (Z13). A delete may have to upload all of it.
+const MAX_TRANSACTION_BYTES: usize = 32 << 20;
 /// A record's entry in the map, and its key's allocation.
 const RECORD_OVERHEAD_BYTES: usize = 160;
 
@@ -43,7 +46,7 @@ pub(super) struct Changes {
     byte_count: usize,
 }
 
-fn get_memory_bytes(record: &Record) -> usize {
+pub(super) fn get_memory_bytes(record: &Record) -> usize {
     record.get_length() + RECORD_OVERHEAD_BYTES
 }
 
@@ -157,6 +160,7 @@ struct Queue {
     gap_ms: u64,
     /// The last batch that has an entry for each row, until that entry is stored or dropped.
     unstored_rows: BTreeMap<Position, u64>,
+    transaction_rows: TransactionRows,
     outcome: watch::Sender<Outcome>,
 }
 
@@ -204,7 +208,9 @@ pub(super) struct JournalQueues {
     published_bytes: usize,
     /// The `published_bytes` that the current upload has taken.
     upload_bytes: usize,
-    /// The write queue's memory, and the part of it that these two use.
+    /// The size of the `transaction_rows` of all queues.
+    transaction_bytes: usize,
+    /// The write queue's memory, and the part of it that these three use.
     pool: MemoryPool,
     reservation: Reservation,
     /// The last upload failed, so no reply waits for the next.
@@ -217,6 +223,7 @@ impl JournalQueues {
             queues: BTreeMap::new(),
             published_bytes: 0,
             upload_bytes: 0,
+            transaction_bytes: 0,
             reservation: pool.force_reserve(0),
             pool,
             is_failing: false,
@@ -236,14 +243,15 @@ impl JournalQueues {
     }
 
     fn update_reservation(&mut self) {
-        let required = self.get_max_reserved_bytes().min(self.published_bytes + self.upload_bytes);
+        let required =
+            self.get_max_reserved_bytes().min(self.get_queued_bytes() + self.upload_bytes);
         let reserved = self.reservation.get_byte_count();
         self.reservation.force_grow(required.saturating_sub(reserved));
         self.reservation.shrink(reserved.saturating_sub(required));
     }
 
-    pub fn get_published_bytes(&self) -> usize {
-        self.published_bytes
+    pub fn get_queued_bytes(&self) -> usize {
+        self.published_bytes + self.transaction_bytes
     }
 
     pub fn is_failing(&self) -> bool {
@@ -262,6 +270,7 @@ impl JournalQueues {
             gap_batch: last_batch,
             gap_ms: context.clock.get_observed_time_ms(),
             unstored_rows: BTreeMap::new(),
+            transaction_rows: TransactionRows::default(),
             outcome: watch::Sender::default(),
         });
         id
@@ -284,6 +293,11 @@ impl JournalQueues {
         changes.migrations = entry.migrations.or(changes.migrations.take());
         changes.clearing_batch =
             changes.clearing_batch.or(entry.is_clearing.then_some(entry.batch));
+        self.transaction_bytes -= queue.transaction_rows.get_byte_count();
+        for (key, (batch, record)) in queue.transaction_rows.take_required_rows(&entry.records) {
+            changes.add_record(key, batch, record);
+        }
+        self.transaction_bytes += queue.transaction_rows.get_byte_count();
         for record in entry.records {
             if !is_request(record.get_position()) {
                 queue.unstored_rows.insert(record.get_position(), entry.batch);
@@ -301,6 +315,37 @@ impl JournalQueues {
         };
         self.update_reservation();
         wait
+    }
+
+    /// Keeps the results of a transaction without a delete, until a copy has them or a delete needs them (Z13).
+    pub fn add_transaction(&mut self, id: QueueId, entry: JournalEntry, clock_ms: u64) {
+        let max_bytes = MAX_TRANSACTION_BYTES.min(self.get_max_reserved_bytes() / 4);
+        let byte_count: usize = entry.records.iter().map(get_memory_bytes).sum();
+        let Some(queue) = self.queues.get_mut(&id) else { return };
+        let is_in_batch =
+            |record: &Record| queue.unstored_rows.get(&record.get_position()) == Some(&entry.batch);
+        if entry.records.iter().any(is_in_batch) {
+            // A promotion could not order two versions of a row that have one batch.
+            self.add_entry(id, entry, clock_ms);
+        } else if self.transaction_bytes + byte_count <= max_bytes {
+            self.transaction_bytes -= queue.transaction_rows.get_byte_count();
+            queue.transaction_rows.add_rows(entry.batch, entry.records);
+            self.transaction_bytes += queue.transaction_rows.get_byte_count();
+            self.update_reservation();
+        }
+    }
+
+    pub fn remove_copied_transactions(&mut self, namespace: NamespaceId, copied_batch: u64) {
+        for (_, queue) in self.queues.range_mut((namespace, 0)..=(namespace, u64::MAX)) {
+            queue.transaction_rows.remove_copied_rows(copied_batch);
+        }
+        self.count_transaction_bytes();
+        self.update_reservation();
+    }
+
+    fn count_transaction_bytes(&mut self) {
+        let rows = self.queues.values().map(|queue| &queue.transaction_rows);
+        self.transaction_bytes = rows.map(TransactionRows::get_byte_count).sum();
     }
 
     /// Waits for every entry that the queue has not dropped.
@@ -371,6 +416,7 @@ impl JournalQueues {
             !is_fenced || queue.is_uploading
         });
         self.upload_bytes = std::mem::take(&mut self.published_bytes);
+        self.count_transaction_bytes();
         self.update_reservation();
         taken
     }
@@ -404,6 +450,7 @@ impl JournalQueues {
             self.published_bytes -= dropped.map_or(0, |changes| changes.byte_count);
             !is_fenced
         });
+        self.count_transaction_bytes();
         self.update_reservation();
     }
 }

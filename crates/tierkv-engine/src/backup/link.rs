@@ -17,7 +17,7 @@ use tierkv_format::backup::{
 };
 use tierkv_format::{ClusterRecord, NamespaceId};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
-use tierkv_runtime::{Env, LiveSetting};
+use tierkv_runtime::{Env, LiveSetting, yield_if_due};
 use tierkv_store::{Download, Priority, Store, StoreError};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -140,6 +140,13 @@ impl BackupLink {
         wait
     }
 
+    /// See [`JournalQueues::add_transaction`].
+    pub fn add_transaction(&self, context: &WriteContext, entry: JournalEntry) {
+        let mut queues = self.queues.lock();
+        let id = queues.open_queue(context, entry.batch);
+        queues.add_transaction(id, entry, context.clock.get_observed_time_ms());
+    }
+
     /// Waits for the namespace's queued entries. With `delete_ms`, the time of a repeated request,
     /// it fails unless the backup then has that request's deletes.
     pub fn wait_for_entries(
@@ -205,7 +212,7 @@ impl BackupLink {
     }
 
     pub fn get_queued_bytes(&self) -> usize {
-        self.queues.lock().get_published_bytes()
+        self.queues.lock().get_queued_bytes()
     }
 
     pub(super) async fn wait_until_connected(&self) {
@@ -445,7 +452,14 @@ impl BackupLink {
             // An unreadable object only makes the lag grow.
             if let Ok(Some(progress)) = read_object::<BackupProgress>(store, PROGRESS_KEY).await
                 && progress.backup_id == self.location.id
+                && self.progress.lock().as_ref() != Some(&progress)
             {
+                // Once a pass counts for an erasure, no row from before it may be uploaded (Z7).
+                for (namespace, copy) in (0..).zip(&progress.namespaces) {
+                    let byte_count = self.get_queued_bytes();
+                    self.queues.lock().remove_copied_transactions(namespace, copy.last_batch);
+                    yield_if_due(byte_count.saturating_sub(self.get_queued_bytes())).await;
+                }
                 *self.progress.lock() = Some(progress);
             }
             sleep(self.env.apply_jitter(POLL_INTERVAL)).await;

@@ -8,6 +8,7 @@ mod markers;
 mod reader;
 mod settings;
 mod source;
+mod transaction_rows;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;

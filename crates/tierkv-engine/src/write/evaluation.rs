@@ -303,6 +303,13 @@ impl Writer {
         let mut slot_queue = state.slot_queues.get_mut(&request.slot);
         transaction.blocks.update_filter();
         let journaled_records = is_journaled.then(|| transaction.list_journaled_records());
+        // The rows of an import do not depend on each other.
+        if self.context.engine.backup.has_backup()
+            && !(is_journaled || is_imported)
+            && let Some(records) = transaction.list_dependent_rows()
+        {
+            self.add_dependent_rows(batch.number, records);
+        }
         let (versions, changes) = transaction.take_writes();
         for version in versions {
             state.watches.mark_changed(version.get_key().position);

@@ -1,8 +1,8 @@
 //! Gives the backup's journal the deletes of a namespace, in the order of their batches (Z4).
 
-use tierkv_format::Manifest;
 use tierkv_format::backup::JournalMigrations;
 use tierkv_format::request::RequestRecord;
+use tierkv_format::{Manifest, Record};
 use tierkv_runtime::instrument::is_bug_planted;
 
 use super::inputs::Input;
@@ -26,6 +26,14 @@ impl Writer {
     /// The caller holds the lock of the write state.
     pub(super) fn journal_deletes(&self, entry: JournalEntry) -> Option<JournalWait> {
         Some(self.context.engine.backup.get_link()?.add_entry(&self.context, entry))
+    }
+
+    /// `records` are the results of one transaction without a delete (Z13). The caller holds the same lock.
+    pub(super) fn add_dependent_rows(&self, batch: u64, records: Vec<Record>) {
+        if let Some(link) = self.context.engine.backup.get_link() {
+            let entry = JournalEntry { batch, records, ..JournalEntry::default() };
+            link.add_transaction(&self.context, entry);
+        }
     }
 
     /// Returns the wait of a repeated request, whose record is `input`, if it deleted anything.

@@ -319,6 +319,15 @@ impl<'a> Transaction<'a> {
             .collect()
     }
 
+    /// Returns the written rows if there are several (Z13).
+    #[cold]
+    pub(super) fn list_dependent_rows(&self) -> Option<Vec<Record>> {
+        let rows = (self.versions.iter())
+            .filter(|each| each.is_written && !is_request(each.get_key().position));
+        (rows.clone().nth(1).is_some() && !is_bug_planted("journal_omits_transaction_rows"))
+            .then(|| rows.map(|version| version.content.copy_result()).collect())
+    }
+
     /// Ends the transaction. Also returns the buffer that each [`Difference`] refers to.
     #[inline]
     pub(super) fn take_writes(&mut self) -> (impl Iterator<Item = Version>, &[u8]) {

@@ -3,6 +3,7 @@
 mod late_uploads;
 mod lost_writes;
 mod sources;
+mod transactions;
 
 use std::sync::Arc;
 

@@ -1,0 +1,68 @@
+//! Promotions after transactions with several rows (Z13).
+
+use super::*;
+
+const TRANSFER: &str = "MULTI; HINCRBY {a}debit sum -30; HINCRBY {a}credit sum 30; EXEC";
+
+async fn create_accounts(world: &Arc<World>) -> Client {
+    let (mut client, _) = start_cluster(world).await;
+    for name in ["debit", "credit", "third"] {
+        run_commands(&mut client, &format!("HSET {{a}}{name} sum 100 note 1")).await;
+    }
+    run_one_pass(world).await.unwrap();
+    client
+}
+
+#[test]
+fn promotion_has_all_rows_of_the_transactions_that_a_journaled_row_shows() {
+    check_rule("journal_omits_transaction_rows", create_parameters(1), |world| async move {
+        let mut client = create_accounts(&world).await;
+        run_commands(&mut client, "MULTI; HINCRBY {a}credit sum -5; HINCRBY {a}third sum 5; EXEC")
+            .await;
+        run_commands(&mut client, TRANSFER).await;
+        run_commands(&mut client, "HDEL {a}debit note").await;
+        let expected = [
+            ("HGET {a}debit sum", create_text("70")),
+            ("HGET {a}credit sum", create_text("125")),
+            ("HGET {a}third sum", create_text("105")),
+        ];
+        check_promotion(&world, &expected).await;
+    });
+}
+
+#[test]
+fn rows_of_a_transaction_undo_no_later_delete_or_copied_write() {
+    check_scenario(create_parameters(1), |world| async move {
+        let mut client = create_accounts(&world).await;
+        run_commands(&mut client, "MSET {a}copied 1 {a}other 1; SET {a}copied 2").await;
+        run_one_pass(&world).await.unwrap();
+        run_commands(&mut client, "MSET {a}erased <secret> {a}other 2; ERASE {a}erased").await;
+        run_commands(&mut client, TRANSFER).await;
+        run_commands(&mut client, "HDEL {a}debit note").await;
+        assert_backup_lacks(&world, "<secret>");
+        let expected = [
+            ("GET {a}copied", create_text("2")),
+            ("GET {a}erased", Reply::Null),
+            ("GET {a}other", create_text("2")),
+        ];
+        check_promotion(&world, &expected).await;
+    });
+}
+
+#[test]
+fn rows_of_transactions_have_a_memory_limit_and_end_with_a_pass() {
+    check_scenario(create_parameters(1), |world| async move {
+        let mut client = create_accounts(&world).await;
+        let engine = world.get_process(0).get_node().unwrap().engine.clone();
+        let value = "x".repeat(1 << 20);
+        for index in 0..40 {
+            run_commands(&mut client, &format!("MSET {{a}}{index} {value} {{a}}other 1")).await;
+        }
+        let byte_count = engine.get_statistics().backup_queue_bytes;
+        assert!((1 << 20..=32 << 20).contains(&byte_count), "{byte_count}");
+        run_commands(&mut client, "HDEL {a}debit note").await;
+        run_one_pass(&world).await.unwrap();
+        sleep(5 * SECOND).await;
+        assert_eq!(engine.get_statistics().backup_queue_bytes, 0);
+    });
+}
