@@ -201,17 +201,27 @@ def test_known_bug_upload_of_a_flushed_script_after_the_last_pass_is_deleted(
     check_late_script_upload(deployment, has_trigger, "--accept-lost-writes")
 
 
-@pytest.mark.known_bug("0.3/leads-14")
-def test_known_bug_loss_of_the_last_journal_object_is_detected(
-    deployment: Deployment, has_trigger: bool
-) -> None:
+def check_journal_loss(deployment: Deployment, has_trigger: bool, object_count: int) -> None:
     _, backup = start_with_backup(deployment)
     deployment.retry_commands([("DEL", "key")])
     keys = backup.list_backup_keys("backup/journal/")
     assert keys
-    for key in keys if has_trigger else []:
+    for key in keys[:object_count] if has_trigger else []:
         send_http(f"{backup.endpoint}/{key}", "DELETE")
     check_delete_holds(deployment, backup, has_trigger)
+
+
+def test_loss_of_the_last_journal_object_undoes_no_delete(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    check_journal_loss(deployment, has_trigger, object_count=1)
+
+
+@pytest.mark.known_bug("0.3/leads-14")
+def test_known_bug_loss_of_the_whole_journal_is_detected(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    check_journal_loss(deployment, has_trigger, object_count=1000)
 
 
 def check_transaction_is_whole(

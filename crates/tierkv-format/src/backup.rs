@@ -254,6 +254,16 @@ pub fn get_journal_key(random: u64) -> String {
     format!("{JOURNAL_PREFIX}{random:016x}")
 }
 
+/// Returns the keys of the two objects that each hold one upload (Z11). Release 0.3.0 wrote only one.
+pub fn list_journal_keys(random: u64) -> [String; 2] {
+    [random & !1, random | 1].map(get_journal_key)
+}
+
+/// Returns a number that only the two keys of one upload share.
+pub fn parse_upload_id(key: &str) -> Option<u64> {
+    Some(u64::from_str_radix(key.strip_prefix(JOURNAL_PREFIX)?, 16).ok()? >> 1)
+}
+
 /// Returns the key of the journal object whose name follows [`JOURNAL_PREFIX`].
 pub fn parse_journal_name(name: &str) -> Option<String> {
     u64::from_str_radix(name, 16).ok().map(get_journal_key)

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use tierkv_format::backup::{BackupFence, FENCE_KEY, Journal, JournalSection};
+use tierkv_format::backup::{BackupFence, FENCE_KEY, Journal, JournalSection, parse_upload_id};
 use tierkv_format::{Manifest, NamespaceId};
 use tierkv_runtime::instrument::is_bug_planted;
 use tierkv_store::{ListedName, Priority, Store, StoreError};
@@ -110,22 +110,37 @@ async fn read_journal_object(store: &Store, key: &str) -> Result<Option<Journal>
     }
 }
 
-/// Returns each key with the sections of the backup `backup_id` in its object.
+/// Returns the first intact one of `keys`, which hold the same upload, or else the first error.
+async fn read_upload(store: &Store, keys: &[&String]) -> Result<Option<Journal>> {
+    let mut first_error = None;
+    for key in keys {
+        match read_journal_object(store, key).await {
+            Ok(Some(journal)) => return Ok(Some(journal)),
+            result => first_error = first_error.or(result.err()),
+        }
+    }
+    first_error.map_or(Ok(None), Err)
+}
+
+/// Returns the keys of each upload, with its sections of the backup `backup_id`.
 pub(super) fn read_sections<'a>(
     store: &'a Store,
     backup_id: u64,
     keys: &'a BTreeSet<String>,
-) -> impl Stream<Item = (&'a String, Result<Vec<JournalSection>>)> {
-    let read = |key: &'a String| async move {
-        let journal = retry_step(|| read_journal_object(store, key)).await;
+) -> impl Stream<Item = (Vec<&'a String>, Result<Vec<JournalSection>>)> {
+    let read = |keys: Vec<&'a String>| async move {
+        let journal = retry_step(|| read_upload(store, &keys)).await;
         let journal =
             journal.context("a journal object is unreadable; deleting it undoes its deletes");
         let select = |journal: Option<Journal>| {
             journal.filter(|journal| journal.backup_id == backup_id).unwrap_or_default().sections
         };
-        (key, journal.map(select))
+        (keys, journal.map(select))
     };
-    stream::iter(Vec::from_iter(keys.iter().map(read))).buffer_unordered(CONCURRENT_READ_COUNT)
+    let keys = Vec::from_iter(keys);
+    let uploads = keys.chunk_by(|first, second| parse_upload_id(first) == parse_upload_id(second));
+    let reads = Vec::from_iter(uploads.map(|keys| read(keys.to_vec())));
+    stream::iter(reads).buffer_unordered(CONCURRENT_READ_COUNT)
 }
 
 /// The journal objects that a pass has listed before it read the source.
@@ -194,10 +209,11 @@ impl JournalComparison {
         copies: &[Manifest],
     ) -> Result<Self> {
         let (mut comparison, mut reads) = (Self::default(), read_sections(store, backup_id, keys));
-        while let Some((key, result)) = reads.next().await {
+        while let Some((keys, result)) = reads.next().await {
+            let (key, keys) = (keys[0], keys.into_iter().cloned());
             let sections = match result {
                 Err(error) if !error.is::<StoreError>() => {
-                    comparison.unreadable_keys.push(key.clone());
+                    comparison.unreadable_keys.extend(keys);
                     continue;
                 }
                 result => result?,
@@ -212,7 +228,7 @@ impl JournalComparison {
             }
             match later_namespace {
                 Some(namespace) => comparison.later_object = Some((key.clone(), namespace)),
-                None => comparison.copied_keys.push(key.clone()),
+                None => comparison.copied_keys.extend(keys),
             }
         }
         Ok(comparison)
@@ -232,7 +248,8 @@ impl JournalComparison {
         if let Some((key, namespace)) = &self.later_object {
             bail!(
                 "{key} has deletes that the cluster's namespace {namespace} lacks; after a crash, \
-                 start the nodes; after a rollback, promote the backup, or delete that object and repeat the deletes"
+                 start the nodes; after a rollback, promote the backup, or delete that object and its \
+                 duplicate, whose name differs in the last digit, and repeat the deletes"
             );
         }
         Ok(())

@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tierkv_engine::{read_logs, update_cluster_record};
 use tierkv_format::backup::{
     BackupFence, BackupLocation, BackupProgress, CopyInfo, FENCE_KEY, JOURNAL_PREFIX,
-    JournalMigrations, JournalSection, PROGRESS_KEY, PROMOTION_SEQUENCE_STEP,
+    JournalMigrations, JournalSection, PROGRESS_KEY, PROMOTION_SEQUENCE_STEP, parse_upload_id,
 };
 use tierkv_format::key::is_request;
 use tierkv_format::{ClusterRecord, DroppedPrefix, Manifest, NamespaceId, OwnedKey, Record};
@@ -193,7 +193,8 @@ impl Admin {
 
     async fn count_journal_bytes(&self) -> Result<u64> {
         let entries = self.store.list_all(JOURNAL_PREFIX, Priority::Compaction).await?;
-        Ok(entries.iter().map(|entry| entry.length).sum())
+        let lengths = entries.iter().map(|entry| (parse_upload_id(&entry.key), entry.length));
+        Ok(BTreeMap::from_iter(lengths).into_values().sum())
     }
 
     fn should_write_runs(&self, journal_bytes: u64, options: PromotionOptions) -> bool {

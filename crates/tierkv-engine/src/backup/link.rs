@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tierkv_format::backup::{
     BackupFence, BackupLocation, BackupObject, BackupProgress, FENCE_KEY, Journal, JournalSection,
-    NamespaceProgress, PROGRESS_KEY, get_journal_key,
+    NamespaceProgress, PROGRESS_KEY, list_journal_keys,
 };
 use tierkv_format::{ClusterRecord, NamespaceId};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
@@ -346,11 +347,13 @@ impl BackupLink {
             self.check_fence(store).await?;
         }
         self.store_erase_settings(store).await?;
-        let key = loop {
-            let key = get_journal_key(self.env.next_u64());
-            match store.create(&key, bytes.clone(), Priority::Commit).await {
+        let keys = loop {
+            let mut keys = Vec::from(list_journal_keys(self.env.next_u64()));
+            keys.truncate(if is_bug_planted("journal_has_one_object") { 1 } else { 2 });
+            let uploads = keys.iter().map(|key| store.create(key, bytes.clone(), Priority::Commit));
+            match join_all(Vec::from_iter(uploads)).await.into_iter().collect() {
                 Err(StoreError::Damaged { .. }) => sleep(MIN_UPLOAD_INTERVAL).await,
-                result => break result.map(|()| key)?,
+                result => break result.map(|()| keys)?,
             }
         };
         if is_bug_planted("journal_ignores_fence") {
@@ -358,7 +361,7 @@ impl BackupLink {
         }
         let result = self.check_fence(store).await;
         if matches!(result, Err(LinkError::Closed)) {
-            store.delete(&[key]).await?;
+            store.delete(&keys).await?;
         }
         result
     }

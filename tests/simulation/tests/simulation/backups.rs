@@ -527,12 +527,36 @@ fn damage_of_either_bucket_is_an_error_and_replaces_no_intact_copy() {
         )]);
         run_one_pass(&world).await.unwrap_err();
         assert!(world.backup_backend.read_object(PROGRESS_KEY) == progress);
-        let journal_key = &world.backup_backend.list_keys(JOURNAL_PREFIX)[0];
-        world.backup_backend.corrupt_object(journal_key, 20);
-        assert!(format!("{:#}", promote_backup(&world).await.unwrap_err()).contains(journal_key));
+        let keys = world.backup_backend.list_keys(JOURNAL_PREFIX);
+        keys.iter().for_each(|key| world.backup_backend.corrupt_object(key, 20));
+        assert!(format!("{:#}", promote_backup(&world).await.unwrap_err()).contains(&keys[0]));
         SendWrapper::new(admin.verify_journal()).await.unwrap_err();
-        world.backup_backend.remove_object(journal_key);
+        remove_journal(&world);
         check_promotion(&world, &[("GET key", create_text("1"))]).await;
+    });
+}
+
+fn remove_journal(world: &World) {
+    for key in world.backup_backend.list_keys(JOURNAL_PREFIX) {
+        world.backup_backend.remove_object(&key);
+    }
+}
+
+#[test]
+fn promotion_keeps_the_deletes_of_a_lost_or_corrupt_last_journal_object() {
+    async fn check_damage(world: Arc<World>, damage: fn(&MemoryBackend, &[String])) {
+        let (mut client, _) = start_cluster(&world).await;
+        run_commands(&mut client, "SET key 1").await;
+        run_one_pass(&world).await.unwrap();
+        run_commands(&mut client, "DEL key").await;
+        damage(&world.backup_backend, &world.backup_backend.list_keys(JOURNAL_PREFIX));
+        check_promotion(&world, &[("GET key", Reply::Null)]).await;
+    }
+    check_rule("journal_has_one_object", create_parameters(1), |world| {
+        check_damage(world, |backend, keys| _ = backend.remove_object(&keys[0]))
+    });
+    check_scenario(create_parameters(1), |world| {
+        check_damage(world, |backend, keys| backend.corrupt_object(&keys[0], 20))
     });
 }
 
@@ -543,7 +567,7 @@ fn promotion_refuses_a_journal_with_a_gap_until_a_pass_fills_it() {
         run_commands(&mut client, "SET key 1").await;
         run_one_pass(&world).await.unwrap();
         run_commands(&mut client, "DEL key").await;
-        world.backup_backend.remove_object(&world.backup_backend.list_keys(JOURNAL_PREFIX)[0]);
+        remove_journal(&world);
         run_commands(&mut client, "DEL {key}other").await;
         promote_backup(&world).await.unwrap_err();
         run_one_pass(&world).await.unwrap();
@@ -746,9 +770,7 @@ async fn inherit_migration(world: &Arc<World>, faults: Vec<FaultRule>) -> Client
     run_one_pass(world).await.unwrap();
     run_commands(&mut client, "TIERKV INGEST OPENMIGRATION 0 1 2").await;
     world.shut_down_node(0).await;
-    for key in world.backup_backend.list_keys(JOURNAL_PREFIX) {
-        world.backup_backend.remove_object(&key);
-    }
+    remove_journal(world);
     world.backup_backend.set_faults(faults);
     world.start_node(0);
     world.wait_until_converged().await;

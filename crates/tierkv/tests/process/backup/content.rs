@@ -55,7 +55,8 @@ fn promotion_reads_a_journal_object_again_after_wrong_404s() {
     for flags in [&[][..], &["--accept-lost-deletes"]] {
         let (_cluster, target, mut client) = start_with_backup("");
         run_checked(&mut client, "DEL key");
-        let key = &target.list_keys("backup/journal/")[0];
+        let [key, duplicate_key] = &target.list_keys("backup/journal/")[..] else { panic!() };
+        target.delete_object(duplicate_key);
         target.set_faults(
             json!([{"fault": "not_found", "methods": ["GET"], "key_contains": key, "count": 5}]),
         );
@@ -88,7 +89,8 @@ fn cutover_keeps_the_commit_behind_a_torn_head() {
 fn corrupt_journal_object_is_reported_and_blocks_no_copy() {
     let (cluster, target, mut client) = start_with_backup("");
     run_checked(&mut client, "DEL other");
-    let key = target.list_keys("backup/journal/").remove(0);
+    let [key, duplicate_key] = target.list_keys("backup/journal/").try_into().unwrap();
+    target.delete_object(&duplicate_key);
     corrupt_object(&target, &key);
     run_checked(&mut client, "DEL key");
     let progress = target.read_object("backup/progress");
@@ -104,7 +106,7 @@ fn corrupt_journal_object_is_reported_and_blocks_no_copy() {
 fn lost_journal_object_needs_acceptance_and_raises_the_floor() {
     let (_cluster, target, mut client) = start_with_backup("");
     run_checked(&mut client, "DEL other");
-    target.delete_object(&target.list_keys("backup/journal/")[0]);
+    target.list_keys("backup/journal/").iter().for_each(|key| target.delete_object(key));
     run_checked(&mut client, "DEL key");
     let mut promotion = target.create_command(&["promote", "--accept-lost-writes"]);
     for command in [&mut target.create_command(&["verify"]), &mut promotion] {
