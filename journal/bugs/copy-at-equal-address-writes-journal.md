@@ -1,6 +1,6 @@
 # A copy with the address of the source writes the original's journal
 
-- ID: 0.3/backup-check-1
+- ID: 0.3/backup-check-1, 0.3/export-check-3
 - State: partly fixed; no fix exists for the rest
 - Found by: an independent model tester of the fixes after 0.3.0
 - Test: `tests/simulation/tests/simulation/backups/sources.rs`; `test_copy_from_before_the_last_pass_leaves_the_journal_unchanged` and the expected failure `test_known_bug_copy_at_an_equal_address_leaves_the_journal_unchanged` in `tests/known_bugs/test_backups.py`
@@ -23,11 +23,13 @@ Markers that nodes add were rejected: a copy's node could then lock the original
 ## Cost
 
 A pass makes three uploads and eight listings more, and fails at its end if the source takes no upload. Each node makes four listings after each pass.
-A bucket that was restored from an old copy counts as a copy until `repair --accept-rollback`. `--forget` on a copy at an equal address waits up to 45 s for a pass of the original.
+A bucket that was restored from an old copy counts as a copy. `--forget` on a copy at an equal address waits up to 45 s for a pass of the original.
 
 At first, `--forget` detached the backup from such a bucket. A model tester showed that a restored source then left the fence open, and its later deletes returned (0.3/promotion-check-1).
 
 ## After a repair of the copy
 
-An independent model tester found that `repair --accept-rollback` on such a copy makes it the backup's source (0.3/export-check-3). Its deletes enter the journal, and after its first pass the original's deletes get `INDETERMINATE`.
-The repair cannot tell it from the restored original, which must take the backup over. Run `backup --forget` on a copy before its repair.
+An independent model tester found that `repair --accept-rollback` on such a copy made it the backup's source (0.3/export-check-3). Its deletes entered the journal, and after its first pass the original's deletes got `INDETERMINATE`.
+
+The repair cannot tell a copy from the restored original, so it now adds no marker; see `repaired_copy_from_before_the_last_pass_changes_nothing_in_the_backup` in `tests/simulation/tests/simulation/backups/lost_writes.rs`.
+The restored original gets `INDETERMINATE` for deletes until its backup is destroyed and forgotten. No pass could have continued that backup anyway, unless the rollback lost no write. In that case `backup --accept-new-endpoint` resumes it.

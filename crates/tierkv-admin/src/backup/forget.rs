@@ -3,17 +3,16 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use bytes::Bytes;
 use tierkv_engine::{
     BackupConnector, SourceMarkers, UnknownSource, find_cluster_record, is_source_store,
     update_cluster_record,
 };
 use tierkv_format::ClusterRecord;
-use tierkv_format::backup::{BackupLocation, SourceMarker};
+use tierkv_format::backup::BackupLocation;
 use tierkv_store::{Store, StoreError};
 use tokio::time::{Instant, sleep};
 
-use super::objects::{delete_journal, has_namespaces, retry_step, store_object};
+use super::objects::{delete_journal, has_namespaces, retry_step};
 use crate::Admin;
 
 /// A promotion usually follows the loss of the source, so it waits only this long for its record.
@@ -82,14 +81,6 @@ impl Admin {
         let is_this_backup = |location: &BackupLocation| location.id == source.id;
         let is_forgotten = record.former_stores.iter().any(is_this_backup);
         (is_forgotten || record.backup.iter().any(is_this_backup)).then_some(is_forgotten)
-    }
-
-    /// Keeps this bucket the source of its backup, although a rollback has removed its markers (Z9).
-    /// No backup has had a pass in each millisecond since 1970.
-    pub(crate) async fn renew_source_marker(&self) -> Result<()> {
-        let Some(backup) = &self.cluster_record.backup else { return Ok(()) };
-        let marker = SourceMarker::Pass(self.store.read_validated_time_ms().await?);
-        store_object(&self.store, &marker.get_key(backup.id), Bytes::from_static(b"marker")).await
     }
 
     /// Returns whether a pass of another bucket reaches the backup `id` in `store`, after this call began.

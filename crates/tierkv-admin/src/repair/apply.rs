@@ -53,9 +53,6 @@ impl Admin {
         self.check_ledger_key(plan)?;
         self.probe_downloads(plan).await?;
         store_record_copies(&self.store, &self.cluster_record).await?;
-        if plan.options.accepts_rollback {
-            self.renew_source_marker().await?;
-        }
         let (mut unfinished_namespaces, mut has_future_time) = (Vec::new(), false);
         let changed = plan.namespaces.iter().filter(|each| each.has_changes(&plan.options));
         self.seal_open_streams(&Vec::from_iter(changed.clone().map(|each| &each.streams))).await?;

@@ -146,6 +146,14 @@ pub async fn run_repair(args: RepairArgs) -> Result<()> {
         check_offline().await?;
         admin.apply_repair(&plan).await?;
         print_line("The repair is complete. Start the nodes.")?;
+        if let Some(backup) = admin.cluster_record.backup.as_ref().filter(|_| args.accept_rollback)
+        {
+            print_line(format!(
+                "If {0} has a later pass than this bucket, deletes get INDETERMINATE. Promote that backup \
+                 instead, or run `tierkv backup --forget {0}`.",
+                backup.url
+            ))?;
+        }
     } else {
         print_line(format!(
             "{plan}Nothing was changed. Stop all nodes and repeat this command with --apply."

@@ -15,8 +15,8 @@ async fn roll_back_deletes(world: &Arc<World>) -> Client {
     roll_back_commands(world, "HDEL key note").await
 }
 
-/// Runs a pass, loses five later runs of `command` in an accepted rollback, and starts the node again.
-async fn roll_back_commands(world: &Arc<World>, command: &str) -> Client {
+/// Runs a pass, loses five later runs of `command` in an accepted rollback, and keeps the node stopped.
+async fn repair_old_copy(world: &Arc<World>, command: &str) {
     let (mut client, tool) = start_cluster(world).await;
     run_commands(&mut client, "HSET key holder 1 note 1").await;
     run_one_pass(world).await.unwrap();
@@ -40,9 +40,35 @@ async fn roll_back_commands(world: &Arc<World>, command: &str) -> Client {
         admin.apply_repair(&admin.plan_repair(options).await?).await
     };
     SendWrapper::new(repair).await.unwrap();
+}
+
+/// Is [`repair_old_copy`], after which the operator accepts the bucket as the source, and starts the node.
+async fn roll_back_commands(world: &Arc<World>, command: &str) -> Client {
+    repair_old_copy(world, command).await;
+    let (backup, store) =
+        (open_backup(world).await.unwrap(), world.backend.create_store(&world.env));
+    let id = backup.cluster_record.source.as_ref().unwrap().id;
+    let markers = tierkv_engine::SourceMarkers::read_markers(&store, &backup.store, id).await;
+    markers.unwrap().record_pass().await.unwrap();
     world.start_node(0);
     world.wait_until_converged().await;
     Client::new(world)
+}
+
+#[test]
+fn repaired_copy_from_before_the_last_pass_changes_nothing_in_the_backup() {
+    check_rule(
+        "outdated_copy_is_source",
+        create_single_namespace_parameters(),
+        |world| async move {
+            repair_old_copy(&world, "EXISTS key").await;
+            world.start_node(0);
+            world.wait_until_converged().await;
+            assert!(is_indeterminate(&mut Client::new(&world), "DEL key").await);
+            run_one_pass(&world).await.unwrap_err();
+            check_promotion(&world, &[("EXISTS key", Reply::Integer(1))]).await;
+        },
+    );
 }
 
 fn create_single_namespace_parameters() -> Parameters {
