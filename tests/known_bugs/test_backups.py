@@ -170,7 +170,9 @@ def test_known_bug_node_without_the_recorded_endpoint_acknowledges_deletes(
     check_promise(is_acknowledged, "no delete is acknowledged")
 
 
-def check_late_script_upload(deployment: Deployment, has_trigger: bool, flag: str) -> None:
+def check_late_script_upload(
+    deployment: Deployment, has_trigger: bool, flag: str, follows_promotion: bool = False
+) -> None:
     _, backup = start_with_backup(deployment)
     [digest] = deployment.retry_commands([("SCRIPT", "LOAD", "return 'flushed'")])
     run_pass(deployment, backup)
@@ -179,10 +181,13 @@ def check_late_script_upload(deployment: Deployment, has_trigger: bool, flag: st
     deployment.retry_commands([("SCRIPT", "FLUSH")])
     run_pass(deployment, backup)
     assert not backup.list_backup_keys(digest)
+    if follows_promotion:
+        assert try_promotion(deployment, backup, flag)
     if has_trigger:
         # A PUT of the first pass, which had timed out, applies only now.
         send_http(f"{backup.endpoint}/{key}", "PUT", content)
-    assert try_promotion(deployment, backup, flag)
+    if not follows_promotion:
+        assert try_promotion(deployment, backup, flag)
     is_stored = bool(backup.list_backup_keys(digest))
     [[exists]] = deployment.retry_commands([("SCRIPT", "EXISTS", digest)])
     check_promise(not is_stored and not exists, f"{is_stored=}, and SCRIPT EXISTS is {exists}")
@@ -194,11 +199,17 @@ def test_last_pass_deletes_the_late_upload_of_a_flushed_script(
     check_late_script_upload(deployment, has_trigger, "--cutover")
 
 
-@pytest.mark.known_bug("0.3/backup-check-6")
-def test_known_bug_upload_of_a_flushed_script_after_the_last_pass_is_deleted(
+def test_upload_of_a_flushed_script_after_the_last_pass_is_deleted(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     check_late_script_upload(deployment, has_trigger, "--accept-lost-writes")
+
+
+@pytest.mark.known_bug("0.3/backup-check-6")
+def test_known_bug_upload_of_a_flushed_script_after_the_promotion_is_deleted(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    check_late_script_upload(deployment, has_trigger, "--cutover", follows_promotion=True)
 
 
 def check_journal_loss(deployment: Deployment, has_trigger: bool, object_count: int) -> None:

@@ -132,6 +132,33 @@ pub struct BackupProgress {
     /// By namespace.
     #[prost(message, repeated, tag = "4")]
     pub namespaces: Vec<NamespaceProgress>,
+    /// Absent before the first `SCRIPT FLUSH`. Release 0.3.0 omits it.
+    #[prost(message, optional, tag = "20")]
+    pub scripts: Option<CurrentScripts>,
+}
+
+/// The scripts of a backup that no `SCRIPT FLUSH` had removed at a pass. Any other is a late upload, or of a later pass.
+#[derive(Clone, PartialEq, Eq, prost::Message)]
+pub struct CurrentScripts {
+    /// The end of the keys of the scripts that were loaded since the last flush.
+    #[prost(string, tag = "1")]
+    pub key_suffix: String,
+    /// The CRC-64 of each key without that suffix, as release 0.3.0 wrote.
+    #[prost(fixed64, repeated, tag = "2")]
+    pub key_checksums: Vec<u64>,
+}
+
+impl CurrentScripts {
+    pub fn new<'a>(key_suffix: String, keys: impl IntoIterator<Item = &'a String>) -> Self {
+        let other_keys = keys.into_iter().filter(|key| !key.ends_with(&key_suffix));
+        let key_checksums = other_keys.map(|key| compute_crc64(key.as_bytes())).collect();
+        Self { key_suffix, key_checksums }
+    }
+
+    pub fn contains_key(&self, key: &str) -> bool {
+        key.ends_with(&self.key_suffix)
+            || self.key_checksums.contains(&compute_crc64(key.as_bytes()))
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, prost::Message)]

@@ -34,7 +34,7 @@ pub use registration::BackupSource;
 pub use repair::BackupRepairSummary;
 use tierkv_engine::{ClusterSettings, LogReader, SourceMarkers, UnknownSource};
 use tierkv_format::backup::{
-    BackupFence, BackupProgress, FENCE_KEY, NamespaceProgress, PROGRESS_KEY,
+    BackupFence, BackupProgress, CurrentScripts, FENCE_KEY, NamespaceProgress, PROGRESS_KEY,
 };
 use tierkv_format::{ClusterRecord, Manifest, NamespaceId};
 use tierkv_runtime::TaskClass;
@@ -108,6 +108,7 @@ struct PassStart {
     journal: Arc<ListedJournal>,
     /// The source's.
     record: ClusterRecord,
+    scripts: Option<CurrentScripts>,
     /// See [`PassSummary::problems`].
     problems: Vec<String>,
 }
@@ -159,7 +160,7 @@ impl Backup {
         report_progress: impl Fn(usize),
     ) -> Result<PassSummary> {
         let former_bytes = self.copied_bytes.load(Relaxed);
-        let PassStart { start_ms, journal, record, mut problems } =
+        let PassStart { start_ms, journal, record, scripts, mut problems } =
             retry_step(|| self.start_pass()).await?;
         let settings = ClusterSettings::default().apply_stored(&record.settings);
         let namespaces = tokio::select! {
@@ -167,7 +168,8 @@ impl Backup {
             namespaces = self.copy_namespaces(&journal, report_progress) => namespaces?,
             never = self.renew_markers() => match never {},
         };
-        let progress = BackupProgress { backup_id: self.id, start_ms, is_continuous, namespaces };
+        let progress =
+            BackupProgress { backup_id: self.id, start_ms, is_continuous, namespaces, scripts };
         problems.extend(self.finish_pass(progress, &journal.keys).await?);
         Ok(PassSummary {
             start_ms,
@@ -187,8 +189,8 @@ impl Backup {
         self.read_markers().await?;
         let record = self.source.copy_record(&self.copy.store, self.id).await?;
         self.registered_revision.get_or_init(|| record.backup_revision.unwrap_or(record.revision));
-        let problems = self.copy_scripts(&script_keys).await?;
-        Ok(PassStart { start_ms, journal, record, problems })
+        let (scripts, problems) = self.copy_scripts(&script_keys).await?;
+        Ok(PassStart { start_ms, journal, record, scripts, problems })
     }
 
     /// Fails if the source is an outdated copy (Z9).

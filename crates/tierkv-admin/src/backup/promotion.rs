@@ -20,6 +20,7 @@ use super::objects::{
     delete_journal, list_journal, read_object, replace_object, retry_step, upload_log,
 };
 use super::restore_entries::create_restore_entries;
+use super::scripts::delete_flushed_scripts;
 use super::upload_lease::UploadLease;
 use crate::Admin;
 use crate::manifests::ManifestPair;
@@ -181,6 +182,7 @@ impl Admin {
         let progress = read_object::<BackupProgress>(&self.store, PROGRESS_KEY).await;
         let finish = || async {
             delete_journal(&self.store).await?;
+            delete_flushed_scripts(&self.store).await?;
             let promote =
                 |record: &mut ClusterRecord| record.former_stores.extend(record.source.take());
             Ok(update_cluster_record(&self.env, &self.store, promote).await?)

@@ -5,12 +5,15 @@ use std::collections::BTreeSet;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use tierkv_engine::read_unless_absent;
+use tierkv_format::backup::{BackupProgress, CurrentScripts, PROGRESS_KEY};
 use tierkv_format::id::{SCRIPT_GENERATION_KEY, SCRIPT_PREFIX};
 use tierkv_lua::{compute_digest, get_generation_suffix, parse_script_name};
-use tierkv_store::{Download, ListedName, Object, Priority, Store};
+use tierkv_runtime::instrument::is_bug_planted;
+use tierkv_store::{Download, ListedName, Object, Priority, Store, StoreError};
 
 use super::Backup;
-use super::objects::{delete_objects, read_condition, store_object};
+use super::objects::{delete_objects, read_condition, read_object, store_object};
+use crate::cluster_record::recover_record;
 
 pub(super) async fn list_scripts(store: &Store) -> Result<BTreeSet<String>> {
     let parse_name = |name: &str| match parse_script_name(name) {
@@ -65,10 +68,32 @@ async fn replace_script(store: &Store, key: &str, text: Bytes) -> Result<()> {
     Ok(())
 }
 
+/// Deletes the scripts of the backup in `store` that were uploaded after their flush and its last pass.
+pub(super) async fn delete_flushed_scripts(store: &Store) -> Result<()> {
+    let progress = match read_object::<BackupProgress>(store, PROGRESS_KEY).await {
+        // The loss of this object must not keep the data from being promoted.
+        Err(error) if !error.is::<StoreError>() => None,
+        result => result?,
+    };
+    let Some(current) = progress.and_then(|progress| progress.scripts) else { return Ok(()) };
+    let mut keys = list_scripts(store).await?;
+    keys.retain(|key| {
+        !current.contains_key(key) && !is_bug_planted("promotion_keeps_flushed_scripts")
+    });
+    // After another promotion, the listing can have scripts of the new cluster.
+    if !keys.is_empty() && recover_record(store).await?.source.is_some() {
+        delete_objects(store, keys).await?;
+    }
+    Ok(())
+}
+
 impl Backup {
     /// `listed_keys` are the backup's scripts from before the last check that it is not promoted.
     /// Returns a problem for each script that is unreadable in both buckets.
-    pub(super) async fn copy_scripts(&self, listed_keys: &BTreeSet<String>) -> Result<Vec<String>> {
+    pub(super) async fn copy_scripts(
+        &self,
+        listed_keys: &BTreeSet<String>,
+    ) -> Result<(Option<CurrentScripts>, Vec<String>)> {
         let (source, copy) = (&self.source.store, &self.copy.store);
         let generation = read_generation(source).await?;
         let (keys, mut unreadable_keys) = (list_scripts(source).await?, BTreeSet::new());
@@ -91,11 +116,13 @@ impl Backup {
             }
             proven_keys.insert(key);
         }
+        let mut current_scripts = None;
         // Only `SCRIPT FLUSH` deletes scripts. The source has lost those that were loaded since the last one.
         if let Some(generation) = generation {
             // An upload can apply late, so each pass looks for flushed scripts.
             let suffix = get_generation_suffix(generation.etag.as_bytes());
-            let flushed_keys = listed_keys.difference(&keys).filter(|key| !key.ends_with(&suffix));
+            let current = current_scripts.insert(CurrentScripts::new(suffix, &keys));
+            let flushed_keys = listed_keys.iter().filter(|key| !current.contains_key(key));
             delete_objects(copy, Vec::from_iter(flushed_keys.cloned())).await?;
             if read_generation(copy).await?.is_none_or(|stored| stored.bytes != generation.bytes) {
                 store_object(copy, SCRIPT_GENERATION_KEY, generation.bytes).await?;
@@ -107,6 +134,6 @@ impl Backup {
         let describe = |key| {
             format!("the cluster's {key} is unreadable; delete it, and load that script again")
         };
-        Ok(unreadable_keys.iter().map(describe).collect())
+        Ok((current_scripts, unreadable_keys.iter().map(describe).collect()))
     }
 }

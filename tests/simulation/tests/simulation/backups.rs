@@ -442,6 +442,28 @@ fn pass_deletes_the_late_upload_of_a_flushed_script() {
 }
 
 #[test]
+fn promotion_deletes_the_late_upload_of_a_flushed_script() {
+    let mut parameters = create_parameters(1);
+    parameters.node.server.allow_flush = true;
+    check_rule("promotion_keeps_flushed_scripts", parameters, |world| async move {
+        let (mut client, _) = start_cluster(&world).await;
+        run_commands(&mut client, "SCRIPT LOAD return(1)").await;
+        let flushed_key = &world.backend.list_keys(SCRIPT_PREFIX)[0];
+        run_commands(&mut client, "SCRIPT FLUSH; SCRIPT LOAD return(2)").await;
+        // The name of a script that release 0.3.0 loads has no generation.
+        let Reply::Text(digest) = run_commands(&mut client, "SCRIPT LOAD return(3)").await else {
+            panic!()
+        };
+        world.backend.write_object(&format!("{SCRIPT_PREFIX}{digest}"), "return(3)");
+        run_one_pass(&world).await.unwrap();
+        world.backup_backend.write_object(flushed_key, "return(1)");
+        promote_backup(&world).await.unwrap();
+        let keys = world.backup_backend.list_keys(SCRIPT_PREFIX);
+        assert_eq!(keys, world.backend.list_keys(SCRIPT_PREFIX));
+    });
+}
+
+#[test]
 fn backup_has_the_snapshots_and_the_ingest_of_a_restore() {
     check_scenario(create_churn_parameters(1), |world| async move {
         let (mut client, tool) = start_cluster(&world).await;
