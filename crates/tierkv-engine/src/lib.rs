@@ -61,7 +61,7 @@ mod write;
 pub use backpressure::{Backlog, BackpressureToken};
 pub use backup::{
     BackupConnector, SourceMarkers, TOOL_UPLOAD_LEASE, UnknownSource, find_cluster_record,
-    is_source_store, read_unless_absent,
+    is_source_store, probe_source_store, read_unless_absent,
 };
 pub use clock::{MAX_CLOCK_LEAD_MS, PeerClock, TimeBounds, TimeSource};
 pub use cold_rows::CLIENT_TIMEOUT_REASON;

@@ -1,9 +1,11 @@
 //! Connects a cluster to its backup.
 
-use anyhow::{Context, Result, bail, ensure};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use tierkv_engine::{
     BackupConnector, EngineError, SourceMarkers, UnknownSource, is_source_store,
-    read_cluster_record, update_cluster_record,
+    probe_source_store, read_cluster_record, update_cluster_record,
 };
 use tierkv_format::backup::{BackupFence, BackupLocation, FENCE_KEY};
 use tierkv_format::{ClusterRecord, Feature};
@@ -13,6 +15,8 @@ use super::BackupEnded;
 use super::objects::{has_namespaces, replace_object, retry_step};
 use crate::Admin;
 use crate::cluster_record::{recover_record, store_record_copies};
+
+const FORMER_LOCATION_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The bucket on which `tierkv backup` runs.
 pub struct BackupSource<'a> {
@@ -82,6 +86,41 @@ impl Admin {
             "another backup started meanwhile"
         );
         Ok(Admin { env: self.env.clone(), store, cluster_record, ledger_key: None })
+    }
+
+    /// Fails if `store`, the new location of this cluster's backup at `url`, leaves a copy at the recorded
+    /// one, which no erasure would reach (Z10). `is_destroyed` states that for a server that does not answer.
+    pub async fn check_former_location(
+        &self,
+        connector: &dyn BackupConnector,
+        (url, store): (&str, &Store),
+        is_destroyed: bool,
+    ) -> Result<()> {
+        let Some(former) = self.cluster_record.backup.as_ref().filter(|each| each.url == url)
+        else {
+            return Ok(());
+        };
+        let has_copy = async {
+            let former_store = connector.connect_store(&self.env, former).await?;
+            anyhow::Ok(
+                former_store.get_location() != store.get_location()
+                    && probe_source_store(&self.env, store, &former_store).await? != Some(true)
+                    && has_namespaces(&former_store).await?,
+            )
+        };
+        let server = former.endpoint.as_deref().unwrap_or("its former server");
+        let result = tokio::time::timeout(FORMER_LOCATION_TIMEOUT, has_copy).await;
+        match result.unwrap_or_else(|_| Err(anyhow!("it did not answer in time"))) {
+            Ok(true) => bail!(
+                "{url} at {server} still holds data, which later deletes would not reach; delete all \
+                 its objects first"
+            ),
+            Err(error) if !is_destroyed => bail!(
+                "cannot check that {url} at {server} is destroyed: {error}; if it is, or only the \
+                 server's address has changed, add --destroyed"
+            ),
+            _ => Ok(()),
+        }
     }
 
     /// Returns the record of the backup in `store`, which it creates if the cluster has none.

@@ -21,7 +21,8 @@ pub use late_uploads::TOOL_UPLOAD_LEASE;
 pub(crate) use link::BackupLink;
 pub use markers::SourceMarkers;
 pub use source::{
-    BackupConnector, UnknownSource, find_cluster_record, is_source_store, read_unless_absent,
+    BackupConnector, UnknownSource, find_cluster_record, is_source_store, probe_source_store,
+    read_unless_absent,
 };
 use tierkv_format::backup::BackupLocation;
 use tierkv_format::ledger::LedgerInfo;

@@ -116,7 +116,7 @@ pub async fn is_source_store(
 
 /// Returns whether the two stores are one, or `None` if `source_store` has no cluster. Two endpoints can
 /// name one server, so only an object that appears at both shows that.
-async fn probe_source_store(
+pub async fn probe_source_store(
     env: &Env,
     own_store: &Store,
     source_store: &Store,

@@ -51,8 +51,8 @@ pub struct BackupArgs {
     /// Stop waiting for this backup, or the bucket from before a promotion, after its destruction
     #[arg(long, value_name = "s3://BUCKET/PREFIX", value_parser = parse_url, conflicts_with_all = ["to", "follow"])]
     forget: Option<String>,
-    /// With --forget: state that its objects and their versions are destroyed, if the bucket cannot show that
-    #[arg(long, requires = "forget")]
+    /// With --forget, or a new --to-endpoint: state that the former objects and their versions are destroyed, if the bucket cannot show that
+    #[arg(long)]
     destroyed: bool,
 }
 
@@ -217,8 +217,9 @@ pub async fn run_backup(args: BackupArgs) -> Result<()> {
         region: Some(source_backend.get_region().into()),
         accepts_new_endpoint: args.accept_new_endpoint,
     };
-    let copy =
-        admin.register_backup(create_store(&env, backend.clone()), source, target.clone()).await?;
+    let store = create_store(&env, backend.clone());
+    admin.check_former_location(&args.location, (&target.url, &store), args.destroyed).await?;
+    let copy = admin.register_backup(store, source, target.clone()).await?;
     // The stop check challenges each node, which is needless while any may run.
     let is_source_stopped =
         list_node_addresses(&admin.store).await.is_ok_and(|nodes| nodes.is_empty())

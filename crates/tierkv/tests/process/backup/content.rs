@@ -274,6 +274,8 @@ fn deletes_reach_the_new_server_once_the_command_has_returned() {
     let (cluster, target, mut client) = start_with_backup("");
     let moved = start_backup_store();
     moved.restore_objects(&target.read_all_objects());
+    // The former fence stays open, so a node that had not moved would still acknowledge the delete.
+    target.list_keys("n00000/").iter().for_each(|key| target.delete_object(key));
     run_to_success(&mut create_backup_command(&cluster, &moved));
     run_checked(&mut client, "DEL key");
     let (_promoted, mut client) = start_promoted_cluster(moved);

@@ -215,3 +215,22 @@ fn former_bucket_without_a_recorded_endpoint_is_not_sought_on_the_own_server() {
     destroy_bucket(&cluster.store);
     run_to_success(&mut forget);
 }
+
+#[test]
+fn backup_moves_to_another_server_only_once_its_former_objects_are_destroyed() {
+    let (cluster, mut former) = (Cluster::start(1, 1, ""), start_backup_store());
+    run_to_success(&mut create_backup_command(&cluster, &former));
+    former.launcher.endpoint = former.launcher.endpoint.replace("127.0.0.1", "localhost");
+    run_to_success(&mut create_backup_command(&cluster, &former));
+    let target = start_backup_store();
+    target.restore_objects(&former.read_all_objects());
+    let mut pass = create_backup_command(&cluster, &target);
+    let error = run_to_error(&mut pass);
+    assert!(error.contains("still holds data"), "{error}");
+    former.set_faults(json!([{"fault": "unavailable"}]));
+    let error = run_to_error(&mut pass);
+    assert!(error.contains("add --destroyed"), "{error}");
+    former.set_faults(json!([]));
+    destroy_bucket(&former);
+    run_to_success(&mut pass);
+}
