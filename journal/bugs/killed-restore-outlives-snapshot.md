@@ -1,9 +1,9 @@
 # A restore that is killed after its snapshot's expiry stays half applied
 
 - ID: 0.3/tools2-5
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: the expected failure `test_known_bug_killed_restore_can_be_repeated_after_its_snapshot_has_expired` in `tests/known_bugs/test_restores.py`
+- Test: `tests/simulation/tests/simulation/partial_restores.rs`; `test_killed_restore_can_be_repeated_after_its_snapshot_has_expired` in `tests/known_bugs/test_restores.py`
 
 ## Symptom
 
@@ -15,4 +15,11 @@ Each namespace removes an expired barrier once its own ingest has ended, and a r
 
 ## Fix
 
-Not built. The repeat would have to tell a namespace that it has restored from one whose barrier expired first, which needs a record in the manifest. Keeping the barriers instead would delay erasure (K4).
+Half of a restore's job ID is now a checksum of its snapshot and options, and each manifest already lists its committed jobs. So the repeat skips the namespaces that have been restored, and restores the others, whose open ingests have kept their barriers (K9).
+A restore that fails leaves those ingests open too, and a barrier no longer expires between the end of one ingest and the start of its replacement.
+
+The repeat must start before those ingests expire, after `erasure_deadline / 16`. Keeping the barriers longer would delay erasure (K4).
+
+## Cost
+
+Such a repeat exits 1, because it cannot list the keys that the earlier run has left. After a failed restore of a scheduled snapshot, a bulk import needs `--abort-other-import` until the repeat.

@@ -12,8 +12,7 @@ KEYS = [f"key:{index}" for index in range(40)]
 SNAPSHOT_SECONDS = 24
 
 
-@pytest.mark.known_bug("0.3/tools2-5")
-def test_known_bug_killed_restore_can_be_repeated_after_its_snapshot_has_expired(
+def test_killed_restore_can_be_repeated_after_its_snapshot_has_expired(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     deployment.create_cluster(namespace_count=4)

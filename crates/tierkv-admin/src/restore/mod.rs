@@ -6,6 +6,8 @@ mod row;
 mod summary;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -13,8 +15,10 @@ use anyhow::{Context, Result, ensure};
 use tierkv_engine::{
     EngineConfig, IngestError, IngestTarget, LogReader, check_restorable, limit_uploads,
 };
+use tierkv_format::checksum::compute_crc64;
 use tierkv_format::{NamespaceId, Position};
 use tierkv_runtime::TaskClass;
+use tierkv_runtime::instrument::is_bug_planted;
 use tierkv_store::Priority;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -44,6 +48,26 @@ pub struct RestoreOptions {
     pub report_key: Option<fn(KeyOutcome, &[u8])>,
 }
 
+impl RestoreOptions {
+    /// Returns the high half of the job ID of each restore with these options.
+    fn compute_job_tag(&self) -> u64 {
+        let flags = [u8::from(self.includes_absent)];
+        compute_crc64(&[&self.snapshot_id.to_le_bytes()[..], &flags, &self.prefix].concat()) >> 32
+    }
+}
+
+struct RestorableSnapshot {
+    /// The permits that each namespace needs. The omitted ones were restored before their barriers expired.
+    permit_counts: BTreeMap<NamespaceId, u32>,
+    is_scheduled: bool,
+}
+
+impl RestoreSummary {
+    fn for_restored_namespace() -> Self {
+        Self { skipped_namespace_count: 1, ..Self::default() }
+    }
+}
+
 fn combine_summaries(summaries: BTreeMap<NamespaceId, RestoreSummary>) -> RestoreSummary {
     summaries.into_values().fold(RestoreSummary::default(), RestoreSummary::combine)
 }
@@ -58,11 +82,14 @@ impl Admin {
         options: &RestoreOptions,
         report_progress: impl FnMut(usize),
     ) -> Result<RestoreSummary> {
-        let permit_counts = self.check_snapshot(options.snapshot_id).await?;
+        let RestorableSnapshot { permit_counts, .. } = self.check_snapshot(options).await?;
         let (job, permits) =
             (self.create_job(options, BTreeSet::new()), Semaphore::new(TOTAL_PERMIT_COUNT));
         let plan = async |namespace| {
-            let _permit = permits.acquire_many(permit_counts[&namespace]).await?;
+            let Some(permit_count) = permit_counts.get(&namespace) else {
+                return Ok(RestoreSummary::for_restored_namespace());
+            };
+            let _permit = permits.acquire_many(*permit_count).await?;
             self.env.spawn(TaskClass::Background, job.clone().plan_namespace(namespace)).await
         };
         let namespace_count = self.cluster_record.namespace_count;
@@ -78,9 +105,19 @@ impl Admin {
         options: &RestoreOptions,
         owners: &dyn Owners,
     ) -> Result<RestoreSummary> {
-        let permit_counts = self.check_snapshot(options.snapshot_id).await?;
+        let RestorableSnapshot { permit_counts, is_scheduled } =
+            self.check_snapshot(options).await?;
         let ingests = Mutex::new(OpenIngests::new());
-        let result = self.run_ingests(options, owners, &permit_counts, &ingests).await;
+        let has_commit =
+            AtomicBool::new(permit_counts.len() < self.cluster_record.namespace_count.into());
+        let result = self.run_ingests(options, owners, &permit_counts, &ingests, &has_commit).await;
+        // Only the open ingests keep an expired snapshot for the repeat of a partial restore (K9).
+        if is_scheduled
+            && has_commit.into_inner()
+            && !is_bug_planted("failed_restore_releases_snapshot")
+        {
+            return result;
+        }
         let ingests = ingests.into_inner().expect("no thread panics");
         let aborts = Vec::from_iter(
             ingests
@@ -92,20 +129,30 @@ impl Admin {
         result
     }
 
-    /// Fails unless every namespace can be restored. Returns the permits that each one needs.
-    async fn check_snapshot(&self, id: u64) -> Result<BTreeMap<NamespaceId, u32>> {
+    /// Fails unless every namespace can be restored, or was restored with the same `options` (K9).
+    async fn check_snapshot(&self, options: &RestoreOptions) -> Result<RestorableSnapshot> {
         EngineConfig { ledger_key: self.ledger_key, ..EngineConfig::default() }
             .check_ledger_key(&self.cluster_record)?;
-        let mut permit_counts = BTreeMap::new();
+        let (mut permit_counts, mut is_scheduled) = (BTreeMap::new(), false);
+        let is_same_restore = |job_id: &u64| {
+            job_id >> 32 == options.compute_job_tag()
+                && !is_bug_planted("restore_needs_every_barrier")
+        };
         for (namespace, manifest) in self.read_heads().await? {
-            let barrier = manifest.tree.barriers.iter().find(|barrier| barrier.id == id);
+            let barrier =
+                manifest.tree.barriers.iter().find(|barrier| barrier.id == options.snapshot_id);
+            if barrier.is_none() && manifest.tree.committed_job_ids.iter().any(is_same_restore) {
+                continue;
+            }
             let barrier = (barrier.ok_or(IngestError::UnknownSnapshot))
                 .and_then(|barrier| check_restorable(&manifest, barrier.batch).map(|()| barrier))
                 .with_context(|| format!("namespace {namespace}"))?;
             let permit_count = sum_changed_bytes(&manifest, barrier) / PERMIT_BYTES + 1;
             permit_counts.insert(namespace, permit_count.min(MAX_PERMIT_COUNT) as u32);
+            is_scheduled |= barrier.is_scheduled;
         }
-        Ok(permit_counts)
+        ensure!(!permit_counts.is_empty(), IngestError::UnknownSnapshot);
+        Ok(RestorableSnapshot { permit_counts, is_scheduled })
     }
 
     fn create_job(
@@ -130,8 +177,10 @@ impl Admin {
         owners: &dyn Owners,
         permit_counts: &BTreeMap<NamespaceId, u32>,
         open_ingests: &Mutex<OpenIngests>,
+        has_commit: &AtomicBool,
     ) -> Result<RestoreSummary> {
-        let (job_id, begin_times) = (self.env.next_u64(), (Instant::now(), self.env.get_unix_ms()));
+        let job_id = options.compute_job_tag() << 32 | self.env.next_u64() >> 32;
+        let begin_times = (Instant::now(), self.env.get_unix_ms());
         let namespace_count = self.cluster_record.namespace_count;
         let begin = async |namespace| {
             let send_begin =
@@ -151,11 +200,16 @@ impl Admin {
         let report = |count| owners.report_progress("Opening", count);
         let results =
             run_phase(namespace_count, CONCURRENT_STEP_COUNT, report, async |namespace| {
-                Ok(begin(namespace).await)
+                Ok(match permit_counts.contains_key(&namespace) {
+                    true => Some(begin(namespace).await),
+                    false => None,
+                })
             })
             .await?;
-        let ingests: Result<OpenIngests> =
-            results.into_iter().map(|(namespace, result)| Ok((namespace, result?))).collect();
+        let ingests: Result<OpenIngests> = results
+            .into_iter()
+            .filter_map(|(namespace, result)| Some(result?.map(|ingest| (namespace, ingest))))
+            .collect();
         let ingests = ingests.context("nothing was restored")?;
         let ingest_ids = ingests.iter().map(|(namespace, (id, _))| (*namespace, *id)).collect();
         let early_writes = owners
@@ -169,8 +223,11 @@ impl Admin {
         let (job, permits) =
             (self.create_job(options, early_writes), Semaphore::new(TOTAL_PERMIT_COUNT));
         let restore = async |namespace| {
+            let Some(permit_count) = permit_counts.get(&namespace) else {
+                return Ok(RestoreSummary::for_restored_namespace());
+            };
             // A later verification would count the writes that follow the commit as concurrent.
-            let _permit = permits.acquire_many(permit_counts[&namespace]).await?;
+            let _permit = permits.acquire_many(*permit_count).await?;
             let target = IngestTarget { namespace, job_id, ingest_id: ingests[&namespace].0 };
             let build = self.env.spawn(
                 TaskClass::Background,
@@ -179,6 +236,7 @@ impl Admin {
             let comparison =
                 timeout_at(expiry_time, build).await.map_err(|_| IngestError::Closed)??;
             let arguments = comparison.request.expect("the restore has a target").list_arguments();
+            has_commit.store(true, Relaxed);
             let (state, ..) = owners.send_step("COMMIT", namespace, arguments).await?;
             ensure!(state == "committed", "TIERKV INGEST COMMIT returned the state {state:?}");
             open_ingests.lock().expect("no thread panics").remove(&namespace);

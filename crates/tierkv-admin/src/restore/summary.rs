@@ -42,6 +42,8 @@ pub struct RestoreSummary {
     pub key_counts: BTreeMap<KeyOutcome, u64>,
     /// A drop since the snapshot has deleted keys with the prefix. They are not counted.
     pub has_dropped_keys: bool,
+    /// An earlier run has restored these namespaces, which no longer have the snapshot. Their keys are not counted.
+    pub skipped_namespace_count: usize,
 }
 
 impl RestoreSummary {
@@ -51,7 +53,8 @@ impl RestoreSummary {
 
     /// Returns whether every key has the snapshot's data, except what was deleted or has expired.
     pub fn is_complete(&self) -> bool {
-        !self.key_counts.keys().any(|outcome| outcome.is_incomplete())
+        self.skipped_namespace_count == 0
+            && !self.key_counts.keys().any(|outcome| outcome.is_incomplete())
     }
 
     pub(super) fn add_keys(&mut self, outcome: KeyOutcome, key_count: u64) {
@@ -63,6 +66,7 @@ impl RestoreSummary {
     pub(super) fn combine(mut self, other: Self) -> Self {
         other.key_counts.into_iter().for_each(|(outcome, count)| self.add_keys(outcome, count));
         self.has_dropped_keys |= other.has_dropped_keys;
+        self.skipped_namespace_count += other.skipped_namespace_count;
         self
     }
 }

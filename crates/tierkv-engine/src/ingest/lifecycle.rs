@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use tierkv_format::{Feature, IngestInfo};
+use tierkv_format::{Feature, IngestInfo, Manifest};
 use tierkv_runtime::TaskClass;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_tree::TreeEdit;
@@ -120,6 +120,12 @@ impl Namespace {
             },
             false => IngestState::Busy { ingest_id: ingest.id },
         })
+    }
+
+    /// Returns the published manifest, and whether a BEGIN runs, which may have just ended another restore.
+    pub(crate) fn get_published_beside_begin(&self) -> (Arc<Manifest>, bool) {
+        let guard = self.ingests.begin_lock.try_lock();
+        (self.get_published(), guard.is_err())
     }
 
     pub fn is_open_restore(&self, ingest_id: u64) -> bool {

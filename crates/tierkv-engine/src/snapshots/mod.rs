@@ -94,12 +94,13 @@ impl Namespace {
     }
 
     pub(crate) async fn delete_expired_snapshots(self: &Arc<Self>) -> Result<(), EngineError> {
-        let (manifest, settings) = (self.get_published(), self.engine.get_settings());
+        let ((manifest, is_beginning), settings) =
+            (self.get_published_beside_begin(), self.engine.get_settings());
         let restored_batch = manifest.tree.ingest.and_then(|ingest| ingest.snapshot_batch);
         let is_expired = |barrier: &&Barrier| {
             // A running restore keeps its snapshot for as long as erasure allows.
-            let expiry_ms =
-                if restored_batch == Some(barrier.batch) { u64::MAX } else { barrier.expiry_ms };
+            let is_used = is_beginning || restored_batch == Some(barrier.batch);
+            let expiry_ms = if is_used { u64::MAX } else { barrier.expiry_ms };
             expiry_ms.min(settings.get_max_snapshot_expiry_ms(barrier)) <= self.get_time_ms()
         };
         let ids = Vec::from_iter(

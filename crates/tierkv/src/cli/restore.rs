@@ -99,6 +99,11 @@ fn print_summary(summary: &RestoreSummary, is_applied: bool) -> Result<()> {
             print_line(format!("{count} keys {text}"))?;
         }
     }
+    if let count @ 1.. = summary.skipped_namespace_count {
+        print_line(format!(
+            "An earlier run has restored {count} namespaces, in which the snapshot has ended since. It may have left some of their keys."
+        ))?;
+    }
     if summary.has_dropped_keys {
         print_line("The keys that `tierkv drop` has deleted stay absent, and are not counted.")?;
     }
