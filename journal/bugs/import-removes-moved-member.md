@@ -1,9 +1,9 @@
 # The import of an export removed the only copy of a moved member
 
 - ID: 0.3/leads-17
-- State: fixed while a snapshot from before the move exists; otherwise open
+- State: fixed
 - Found by: an independent model tester who followed the leads of other reports
-- Test: `import_of_a_snapshot_leaves_the_destinations_of_later_moves` in `crates/tierkv/tests/process/bulk/collections.rs`; for the open part, `test_known_bug_import_of_an_export_keeps_a_moved_member_without_a_snapshot` in `tests/known_bugs/test_imports.py`
+- Test: `import_of_a_snapshot_leaves_the_destinations_of_later_moves` and `import_replaces_the_destination_of_a_move_only_on_request` in `crates/tierkv/tests/process/bulk/collections.rs`; `test_import_of_an_export_keeps_a_moved_member_without_a_snapshot` in `tests/known_bugs/test_imports.py`
 
 ## Symptom
 
@@ -17,9 +17,10 @@ The move counts as a delete from the source, and the destination's older row rep
 
 The import reads the restore entry of the move's destination, leaves that key, and exits 1.
 
-That entry is written only while a snapshot exists, and discarded with the snapshots that precede it. Without one, the ledger cannot tell the destination from an overwritten key, which an import must replace.
-Keeping every such entry for `ledger_retention` would block the import of each key that is refreshed by `RENAME`, with no way to override that.
+At first that entry existed only beside a snapshot. Now every move writes it, and it is kept as long as the entry of the source's delete (L12). `--replace-moved-data` ignores it, as a key that is refreshed by `RENAME` needs.
+
+Nodes of 0.3.0 write and keep the entry only beside a snapshot, so their moves are not protected.
 
 ## Cost
 
-While a snapshot exists, each row of an export needs one more ledger lookup, and the destination of any later move is not imported.
+Each move writes one more ledger entry, each row of an export needs one more ledger lookup, and the destination of any later move is imported only on request.

@@ -1,9 +1,9 @@
 # The import of the cluster's own export restored trimmed and expired data
 
-- ID: N8
+- ID: N8, 0.3/export-check-4
 - State: fixed, except for a value that was written again
 - Found by: a review of the manual
-- Test: `import_of_own_export_brings_back_nothing_that_was_trimmed_or_has_expired` in `crates/tierkv/tests/process/bulk/collections.rs`; `row_of_an_own_export_restores_no_data_that_has_expired_or_will` in `crates/tierkv-server/tests/server/import.rs`; the model `ended data`
+- Test: `import_of_own_export_brings_back_nothing_that_was_trimmed_or_has_expired` and `import_undoes_an_overwrite_with_a_ttl_and_keeps_a_drop` in `crates/tierkv/tests/process/bulk/collections.rs`; `row_of_an_own_export_restores_no_data_that_has_expired_or_will` in `crates/tierkv-server/tests/server/import.rs`; the model `ended data`; the expected failure `test_known_bug_import_restores_no_expired_value_of_a_key_that_was_written_again` in `tests/known_bugs/test_imports.py`
 
 ## Symptom
 
@@ -15,12 +15,12 @@ Trims and TTLs add no ledger entry, and an import consulted only the ledger.
 
 ## Fix
 
-For an export of its verified history, the cluster also compares each row with the key's current record (L11). A key that is absent, lacks a part of the row, or has a shorter TTL, is left, and the import exits 1. `--undo-flushall` restores such data.
+For an export of its verified history, the cluster also compares each row with the key's current record (L11). A key that is absent, lacks a part of the row, or has a shorter TTL, is left, and the import exits 1. `--restore-ended-data` restores such data.
 
-At first an absent key counted as deleted, so the import silently omitted the keys that a restore had removed (0.3/export-check-1). Equal elements of a list also counted once (0.3/export-check-2).
+At first an absent key counted as deleted, so the import silently omitted the keys that a restore had removed (0.3/export-check-1). Equal elements of a list also counted once (0.3/export-check-2). And only `--undo-flushall` lifted the rule, which also revived dropped tables; beside a drop, the error omitted the keys that were left (0.3/export-check-4).
 
 A key, field or member that ended and was then written again looks overwritten, so the import still restores its exported value. Telling them apart would need an entry for every trim and TTL, as beside a snapshot.
 
 ## Cost
 
-Such an import reads every row that it replaces, so it is slower, and fails on a damaged row. An overwrite that removed a field or set a shorter TTL is undone only with `--undo-flushall`. Nodes of 0.3.0 apply the rule only to `--bulk`.
+Such an import reads every row that it replaces, so it is slower, and fails on a damaged row. An overwrite that removed a field or set a shorter TTL is undone only with `--restore-ended-data`. Nodes of 0.3.0 apply the rule only to `--bulk`, and refuse the rows of that option.

@@ -57,8 +57,7 @@ def test_promotion_keeps_the_ledger_floor_of_a_migration(
     check_promise(import_and_read() != "deleted", "the import restored the deleted field")
 
 
-@pytest.mark.known_bug("0.3/leads-17")
-def test_known_bug_import_of_an_export_keeps_a_moved_member_without_a_snapshot(
+def test_import_of_an_export_keeps_a_moved_member_without_a_snapshot(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     deployment.create_cluster()
@@ -70,6 +69,22 @@ def test_known_bug_import_of_an_export_keeps_a_moved_member_without_a_snapshot(
     [members] = deployment.retry_commands([("SUNION", "{s}open", "{s}done")])
     assert "moved" in members or result.returncode == 0
     check_promise("moved" in members, f"the import exited with 0, and the two sets hold {members}")
+
+
+@pytest.mark.known_bug("N8")
+def test_known_bug_import_restores_no_expired_value_of_a_key_that_was_written_again(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    deployment.create_cluster()
+    deployment.retry_commands([("SET", "key", "expired")])
+    deployment.run_store_tool("export", "--output", "export")
+    deployment.retry_commands([("PEXPIRE", "key", 100)])
+    wait_until(lambda: deployment.try_commands([("EXISTS", "key")]) == [0], "the expiry")
+    if has_trigger:
+        deployment.retry_commands([("SET", "key", "later")])
+    deployment.run_tool("import", "export", deployment.address_flag)
+    [value] = deployment.retry_commands([("GET", "key")])
+    check_promise(value != "expired", "the import restored an expired value")
 
 
 @pytest.mark.parametrize(

@@ -74,8 +74,8 @@ pub use expiry::{ReadSequence, TransactionTime};
 pub use following_logs::{FollowingLogs, parse_following_log_name, read_head_with_following_logs};
 pub use foreign_cache::ForeignCache;
 pub use ingest::{
-    BuildSummary, CommitProgress, CommitRequest, IngestBuilder, IngestError, IngestState,
-    IngestTarget, limit_uploads,
+    BuildSummary, CommitProgress, CommitRequest, ExportOverrides, IngestBuilder, IngestError,
+    IngestState, IngestTarget, limit_uploads,
 };
 pub use known_commit::KnownCommit;
 pub use ledger::{

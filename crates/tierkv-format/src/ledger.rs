@@ -275,7 +275,8 @@ impl LedgerEntry {
     /// Returns whether this is the entry of a write that no import or restore needs.
     pub fn is_obsolete(self, key: Key<'_>, retention: Retention) -> bool {
         (Deletion::Write.is_kind_of(key) && self.batch < retention.first_tracked_batch)
-            || (RestoreEntry::matches_key(key) && self.batch < retention.first_restorable_batch)
+            || (RestoreEntry::is_only_for_snapshots(key)
+                && self.batch < retention.first_restorable_batch)
     }
 
     pub(crate) fn apply_retention(self, key: Key<'_>, retention: Retention) -> Option<Record> {

@@ -33,10 +33,13 @@ impl RestoreEntry {
             }
     }
 
-    /// Returns whether `entry_key`, the key of a ledger record, is that of any such entry.
-    pub fn matches_key(entry_key: Key<'_>) -> bool {
+    /// Returns whether `entry_key`, the key of a ledger record, is that of such an entry which no import needs (L12).
+    pub fn is_only_for_snapshots(entry_key: Key<'_>) -> bool {
         let tags = FIRST_TAG..Self::ShorterTtl(TTL_CLASS_BOUNDS_MS.len()).get_tag();
-        entry_key.bytes.last().is_some_and(|tag| tags.contains(tag))
+        entry_key
+            .bytes
+            .last()
+            .is_some_and(|tag| tags.contains(tag) && *tag != Self::MoveDestination.get_tag())
     }
 
     /// `deletion_key` is the result of [`LedgerKey::compute_deletion_key`], whose position the entry shares.
@@ -72,5 +75,6 @@ mod tests {
             assert_eq!([is_obsolete(entry_key, 5), is_obsolete(entry_key, 6)], [false, true]);
         }
         assert!(!is_obsolete(deletion_key, 6));
+        assert!(!is_obsolete(RestoreEntry::MoveDestination.get_entry_key(deletion_key), 6));
     }
 }

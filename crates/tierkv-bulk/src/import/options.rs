@@ -85,6 +85,12 @@ pub struct ImportOptions {
     /// Import rows that a later FLUSHALL or `tierkv drop` removed, and the trimmed or expired data of the cluster's own export. Keys and fields that were deleted otherwise stay deleted
     #[arg(long)]
     pub(super) undo_flushall: bool,
+    /// Import the rows of the cluster's own export whose data was since trimmed, overwritten in part or given a shorter TTL. Deleted and dropped data stays absent
+    #[arg(long)]
+    pub(super) restore_ended_data: bool,
+    /// Replace the keys to which data was moved since the export, which loses that data [default: withhold and report such rows]
+    #[arg(long)]
+    pub(super) replace_moved_data: bool,
     /// Import the rows of keys that ERASE has removed, which undoes their erasure [default: drop them,
     /// whatever the source time]
     #[arg(long)]
@@ -152,6 +158,8 @@ impl ImportOptions {
         let keywords = [
             self.accept_lost_deletes.then_some("ACCEPTLOST"),
             self.undo_flushall.then_some("IGNOREFLUSH"),
+            self.restore_ended_data.then_some("RESTOREENDED"),
+            self.replace_moved_data.then_some("REPLACEMOVED"),
             self.overwrites_in_job().then_some("OVERWRITE"),
         ];
         keywords.into_iter().flatten().map(str::as_bytes).collect()

@@ -82,26 +82,28 @@ impl ImportSummary {
     }
 
     pub fn check_success(&self, max_dropped_percent: u8) -> Result<()> {
-        ensure!(
-            self.flushed_row_count == 0,
-            "a FLUSHALL after the source time, or such a `tierkv drop`, removed {} rows; if the data \
-             is newer, pass its --source-time, or else --undo-flushall",
-            self.flushed_row_count
-        );
-        ensure!(
-            self.withheld_row_count == 0,
-            "{} rows were not imported, because their keys were written after the import started; to \
-             replace those writes, import the rows again with --replace-concurrent-writes",
-            self.withheld_row_count
-        );
-        ensure!(
-            self.unmerged_row_count == 0,
-            "{} rows were not imported, because their keys have data that was moved there since the export, \
-             or a field or member that was also deleted since the source time; without --bulk, the \
-             latter leaves only lists. A key is also left if it is absent or has lost a field or member without a delete, as by \
-             a trim or a restore, or has a shorter TTL than in the export; --undo-flushall restores such data",
-            self.unmerged_row_count
-        );
+        let problems = [
+            (self.flushed_row_count > 0).then(|| format!(
+                "a FLUSHALL after the source time, or such a `tierkv drop`, removed {} rows; if the data \
+                 is newer, pass its --source-time, or else --undo-flushall",
+                self.flushed_row_count
+            )),
+            (self.withheld_row_count > 0).then(|| format!(
+                "{} rows were not imported, because their keys were written after the import started; to \
+                 replace those writes, import the rows again with --replace-concurrent-writes",
+                self.withheld_row_count
+            )),
+            (self.unmerged_row_count > 0).then(|| format!(
+                "{} rows were not imported, because their keys have data that was moved there since the export \
+                 (--replace-moved-data discards it), or a field or member that was also deleted since the source \
+                 time; without --bulk, the latter leaves only lists. A key is also left if it is absent or has lost a \
+                 field or member without a delete, as by a trim or a restore, or has a shorter TTL than in the \
+                 export; --restore-ended-data restores such data",
+                self.unmerged_row_count
+            )),
+        ];
+        let problems = Vec::from_iter(problems.into_iter().flatten());
+        ensure!(problems.is_empty(), "{}", problems.join(". Also, "));
         ensure!(
             !self.has_uncertain_deletes || self.count_deletions() == 0,
             "some of the {} dropped rows and {} dropped fields may have been written again after their \

@@ -71,6 +71,7 @@ pub struct IngestJob<'a> {
     pub owners: OwnerClient<'a>,
     pub cluster: ClusterRecord,
     pub ledger_key: LedgerKey,
+    pub overrides: tierkv_engine::ExportOverrides,
     pub thread_count: usize,
     pub sort_memory_bytes: usize,
     pub temporary_directory: PathBuf,
@@ -207,7 +208,9 @@ impl IngestJob<'_> {
                     )
                     .await?;
                     let (batch, branch_id) = source_batches.get(&namespace).copied().unzip();
-                    let builder = builder.with_source_batch(batch, branch_id.unwrap_or(0));
+                    let builder = builder
+                        .with_source_batch(batch, branch_id.unwrap_or(0))
+                        .with_overrides(self.overrides);
                     self.build_run(builder, namespace, run_bytes, &mut records, &progress).await
                 };
                 let result = self.runtime.block_on(async { timeout_at(expiry_time, build).await });

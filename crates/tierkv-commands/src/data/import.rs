@@ -84,6 +84,10 @@ pub struct ImportRow<'a> {
     pub overwrites: bool,
     pub accepts_lost_deletes: bool,
     pub ignores_flushall: bool,
+    /// Lifts L11.
+    restores_ended_data: bool,
+    /// The row replaces its key even if data was moved there since its export.
+    pub replaces_moved_data: bool,
     /// The time before which an ERASE is ignored.
     pub restore_before_ms: Option<u64>,
     pub mirror_id: Option<u64>,
@@ -168,6 +172,7 @@ impl<'a> ImportRow<'a> {
             (MIRROR_IDS.start, MirroredDeletes::LastingData);
         let (mut trusts_source, mut branch_id, mut job_id) = (false, 0, None);
         let (mut migration_id, mut restore_before_ms, mut overwrites) = (None, None, false);
+        let (mut restores_ended_data, mut replaces_moved_data) = (false, false);
         let mode = loop {
             let keyword = take_arguments(&mut rest, 1)?.get(0);
             let is_keyword = |name: &str| keyword.eq_ignore_ascii_case(name.as_bytes());
@@ -184,6 +189,10 @@ impl<'a> ImportRow<'a> {
                 accepts_lost_deletes = true;
             } else if is_keyword("ignoreflush") {
                 ignores_flushall = true;
+            } else if is_keyword("restoreended") {
+                restores_ended_data = true;
+            } else if is_keyword("replacemoved") {
+                replaces_moved_data = true;
             } else if is_keyword("restoreerased") {
                 restore_before_ms = Some(take_unsigned(&mut rest)?);
             } else if is_keyword("mirror") {
@@ -249,6 +258,8 @@ impl<'a> ImportRow<'a> {
             overwrites,
             accepts_lost_deletes,
             ignores_flushall,
+            restores_ended_data,
+            replaces_moved_data,
             restore_before_ms,
             mirror_id: is_mirror.then_some(source_id),
             migration_id,
@@ -274,7 +285,7 @@ impl<'a> ImportRow<'a> {
     pub fn must_keep_ended_data(&self) -> bool {
         self.branch_id != 0
             && self.mirror_id.is_none()
-            && !(self.accepts_lost_deletes || self.ignores_flushall)
+            && !(self.accepts_lost_deletes || self.ignores_flushall || self.restores_ended_data)
             && self.restore_before_ms.is_none()
     }
 

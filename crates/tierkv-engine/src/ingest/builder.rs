@@ -95,6 +95,15 @@ pub fn limit_uploads(env: &Env, store: &Store, begin_times: (Instant, u64), expi
     store.set_upload_gate(move || Instant::now() < expiry_time && env.get_unix_ms() < expiry_ms);
 }
 
+/// The rules that the rows of an export may break.
+#[derive(Clone, Copy, Default)]
+pub struct ExportOverrides {
+    /// Lifts L11.
+    pub restores_ended_data: bool,
+    /// Lifts L12.
+    pub replaces_moved_data: bool,
+}
+
 /// Holds about five segments in memory. After an error it must be discarded.
 pub struct IngestBuilder {
     context: Arc<TreeContext>,
@@ -103,6 +112,7 @@ pub struct IngestBuilder {
     source_batch: Option<u64>,
     /// See [`CommitRequest::included_batch`].
     included_batch: Option<(u64, u64)>,
+    overrides: ExportOverrides,
     tree: Arc<Tree>,
     /// The manifest of `tree`.
     manifest: Arc<Manifest>,
@@ -140,6 +150,7 @@ impl IngestBuilder {
             ledger_key,
             source_batch: None,
             included_batch: None,
+            overrides: ExportOverrides::default(),
             tree,
             manifest,
             run,
@@ -153,6 +164,10 @@ impl IngestBuilder {
         let source = Source { last_batch: source_batch, branch_id, ..Source::default() };
         let batch = source.find_included_batch(self.manifest.ledger.as_ref());
         Self { source_batch, included_batch: (batch > 0).then_some((batch, branch_id)), ..self }
+    }
+
+    pub fn with_overrides(self, overrides: ExportOverrides) -> Self {
+        Self { overrides, ..self }
     }
 
     /// Adds a value, or a tombstone that removes its key. Keys must ascend in record order.
@@ -190,6 +205,7 @@ impl IngestBuilder {
             ..Source::default()
         };
         let must_keep_ended_data = self.included_batch.is_some()
+            && !self.overrides.restores_ended_data
             && !(ingest.accepts_lost_deletes || ingest.ignores_drops || ingest.restores_erased);
         let positions = Vec::from_iter(
             records.iter().map(|record| self.ledger_key.compute_row_position(record.get_key())),
@@ -212,10 +228,12 @@ impl IngestBuilder {
                     .await?;
                 let (tree, key) = (&self.tree, &self.ledger_key);
                 let mut unmerged_indexes = tree.find_rewritten_rows(records, &deleted).await?;
-                unmerged_indexes.extend(
-                    tree.find_move_destinations(key, self.source_batch, records, &positions)
-                        .await?,
-                );
+                if !self.overrides.replaces_moved_data {
+                    unmerged_indexes.extend(
+                        tree.find_move_destinations(key, self.source_batch, records, &positions)
+                            .await?,
+                    );
+                }
                 if must_keep_ended_data {
                     let now_ms = self.manifest.clock_ms.max(ingest.start_ms);
                     unmerged_indexes.extend(tree.find_ended_data(records, &deleted, now_ms).await?);

@@ -7,7 +7,7 @@ mod lifecycle;
 mod recent_batches;
 mod unchanged_writes;
 
-pub use builder::{BuildSummary, IngestBuilder, IngestTarget, limit_uploads};
+pub use builder::{BuildSummary, ExportOverrides, IngestBuilder, IngestTarget, limit_uploads};
 pub use commit::{CommitProgress, CommitRequest};
 pub use lifecycle::IngestState;
 use parking_lot::Mutex;

@@ -1,8 +1,8 @@
 //! Records how a transaction ends data without deleting it, while a snapshot may hold that data (K7).
 
-use tierkv_format::Key;
 use tierkv_format::ledger::{EntryKey, LedgerEntry};
 use tierkv_format::restore_entry::RestoreEntry;
+use tierkv_format::{Feature, Key};
 use tierkv_runtime::instrument::is_bug_planted;
 
 use super::submit::WriteRequest;
@@ -17,7 +17,7 @@ fn compute_move_entry_key(ledger: &Ledger, key: Key<'_>) -> EntryKey {
 impl Namespace {
     /// Makes `request` load what [`Transaction::may_hold_moved_data`] needs.
     pub fn declare_move_entry(&self, request: &mut WriteRequest, key: Key<'_>) {
-        if self.published.may_have_snapshot() {
+        if self.has_feature(Feature::Snapshots) {
             let entry_key = compute_move_entry_key(&self.ledger, key);
             request.read_keys.push(entry_key.view().to_owned_key());
             request.size_bytes += 2 * size_of_val(&entry_key);
@@ -51,7 +51,14 @@ impl Transaction<'_> {
         if record.get_kind().is_value() { record.get_expiry_ms() } else { Some(0) }
     }
 
-    /// Adds `entry` for `element`, or else for `key`. Call it only if [`Self::has_snapshot`] is set.
+    /// An import needs the destination of a move also without a snapshot (L12).
+    pub fn needs_restore_entry(&self, entry: RestoreEntry) -> bool {
+        self.has_snapshot
+            || (entry == RestoreEntry::MoveDestination
+                && self.features.contains(Feature::Snapshots))
+    }
+
+    /// Adds `entry` for `element`, or else for `key`. Call it only if [`Self::needs_restore_entry`] returns true.
     pub fn add_restore_entry(&mut self, key: Key<'_>, element: Option<&[u8]>, entry: RestoreEntry) {
         let bug = match entry {
             RestoreEntry::Trim => is_bug_planted("trim_has_no_entry"),

@@ -65,7 +65,7 @@ pub(super) fn declare_import(
         if let Some(job_id) = row.job_id {
             namespace.declare_tracked_row(request, key, job_id);
         }
-        if row.source_batch.is_some() {
+        if row.source_batch.is_some() && !row.replaces_moved_data {
             namespace.declare_move_entry(request, key);
         }
         namespace.declare_imported_row(request, key, get_source(&row), row.list_fields());
@@ -116,8 +116,9 @@ fn import_row(
         }
         // The source of the move counts as deleted, so the key has the only copy.
         (RowFilter::Keep { .. }, None)
-            if (row.source_batch)
-                .is_some_and(|batch| keyspace.transaction.may_hold_moved_data(key, batch)) =>
+            if !row.replaces_moved_data
+                && (row.source_batch)
+                    .is_some_and(|batch| keyspace.transaction.may_hold_moved_data(key, batch)) =>
         {
             Ok(ImportOutcome::Unmerged)
         }

@@ -207,7 +207,7 @@ impl Tree {
         records: &[RecordRef<'_>],
         positions: &[Position],
     ) -> Result<Vec<usize>, VerifyError> {
-        let Some(included_batch) = source_batch.filter(|_| !self.barriers.is_empty()) else {
+        let Some(included_batch) = source_batch else {
             return Ok(Vec::new());
         };
         let cutoff = Cutoff { included_batch, source_batch, ..Cutoff::ALL_ENTRIES };

@@ -82,6 +82,10 @@ pub fn ingest_files(
         owners: OwnerClient::new(connect, address, cluster.get_slot_map())?,
         ledger_key: ledger_key.unwrap_or_else(|| LedgerKey::from_secret(&cluster.secret)),
         cluster,
+        overrides: tierkv_engine::ExportOverrides {
+            restores_ended_data: options.restore_ended_data,
+            replaces_moved_data: options.replace_moved_data,
+        },
         thread_count: bulk.get_thread_count(),
         sort_memory_bytes: bulk.sort_memory.as_u64() as usize,
         temporary_directory,

@@ -166,7 +166,7 @@ impl Keyspace for TransactionKeyspace<'_, '_> {
     }
 
     fn add_restore_entry(&mut self, key: &[u8], element: Option<&[u8]>, entry: RestoreEntry) {
-        if self.has_snapshot() {
+        if self.transaction.needs_restore_entry(entry) {
             self.transaction.add_restore_entry(self.hash_key(key), element, entry);
         }
     }

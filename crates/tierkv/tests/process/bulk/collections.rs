@@ -463,6 +463,40 @@ fn import_of_a_snapshot_leaves_the_destinations_of_later_moves() {
 }
 
 #[test]
+fn import_replaces_the_destination_of_a_move_only_on_request() {
+    let fixture = Fixture::start_with_collections();
+    fixture.run_command("SADD {a}done x");
+    fixture.run_export();
+    let variants = fixture.list_import_variants("export");
+    for (arguments, member) in variants.iter().zip(["a", "b"]) {
+        fixture.run_command(&format!("SMOVE {{a}}set {{a}}done {member}"));
+        fixture.assert_import_fails(arguments, "1 rows were not imported");
+        fixture.assert_members("{a}done", &format!("{member} x"));
+        fixture.run_import(&format!("{arguments} --replace-moved-data"));
+        fixture.assert_members("{a}done", "x");
+    }
+}
+
+#[test]
+fn import_undoes_an_overwrite_with_a_ttl_and_keeps_a_drop() {
+    let fixture = Fixture::start();
+    fixture.run_commands(&["SET card good", "SET private:key 1"]);
+    fixture.run_export();
+    fixture.run_tool("drop --prefix private: --apply");
+    for arguments in fixture.list_import_variants("export") {
+        fixture.run_command("SET card bad EX 86400");
+        fixture.assert_import_fails(&arguments, "--restore-ended-data");
+        assert_ne!(fixture.run_command("TTL card"), Value::Int(-1));
+        fixture.assert_import_fails(
+            &format!("{arguments} --restore-ended-data --max-dropped-percent 0"),
+            "",
+        );
+        assert_eq!(fixture.run_command("TTL card"), Value::Int(-1));
+        assert_eq!(fixture.run_command("EXISTS private:key"), Value::Int(0));
+    }
+}
+
+#[test]
 fn import_keeps_a_rewritten_field_whose_exported_ttl_has_elapsed() {
     let fixture = Fixture::start();
     for key in ["rewritten", "unchanged"] {
