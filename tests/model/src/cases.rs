@@ -262,6 +262,16 @@ pub fn list_cases() -> Vec<Case> {
         crate::erase_blocks::DEFECTS,
     ));
     cases.extend(list_small_cases("backup", crate::backup::Backup, crate::backup::DEFECTS));
+    cases.extend(list_small_cases(
+        "backup journal",
+        crate::backup_journal::BackupJournal,
+        crate::backup_journal::DEFECTS,
+    ));
+    cases.extend(list_small_cases(
+        "backup sources",
+        crate::backup_sources::BackupSources,
+        crate::backup_sources::DEFECTS,
+    ));
     cases.extend(list_small_cases("receipts", crate::receipts::Receipts, crate::receipts::DEFECTS));
     cases.extend(list_small_cases(
         "snapshots",

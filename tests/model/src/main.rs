@@ -10,6 +10,8 @@ mod abandoned_writes;
 mod admission;
 mod backlog_checks;
 mod backup;
+mod backup_journal;
+mod backup_sources;
 mod cases;
 mod checker;
 mod clock;
