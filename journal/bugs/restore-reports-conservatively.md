@@ -1,9 +1,9 @@
 # `restore` exits 1 for keys that it cannot prove restored, and other limits of the tools
 
 - ID: 0.3/N39, 0.3/N44
-- State: open
+- State: partly fixed; no fix exists for the keys that a restore leaves
 - Found by: a review of the manual and the journal
-- Test: none for the first and the last part; `crates/tierkv-admin/src/restore/row.rs` tests the keys that a restore leaves
+- Test: `only_a_write_before_the_commit_counts_as_concurrent` in `tests/simulation/tests/simulation/partial_restores.rs`; `stream_that_changes_between_slow_reads_is_no_maintenance_error` in `streams.rs` beside it; the expected failure `test_known_bug_restore_undoes_the_overwrite_of_a_key_that_later_gets_a_moved_member` in `tests/known_bugs/test_restores.py`
 
 ## Symptom
 
@@ -20,4 +20,10 @@ The check after the commit reads each key's current record, which does not show 
 
 ## Fix
 
-Not tried. Changing a key that is left could undo a delete, or remove the only copy of a value, and the missing barriers of a killed command would have a later time. The other two parts can be fixed: by the batch of the commit, and by treating a changing stream as in use.
+The owner's reply to the commit now names its last batch, and the check omits the later logs (K8). A write that is flushed or merged before the check, or follows a commit on a node of 0.3.0, still counts as `concurrent`. The collector treats a stream that keeps changing as in use.
+
+The other keys must be left. The entry of a move names its destination and no member, so "insert A, move B" and "move A, insert B" can store the same bytes if the source has lost both. Undoing either member could remove its only copy. Likewise, a large trim lists no members, and the snapshot's value of a renewed key has expired. The missing barriers of a killed command would have a later time than the others.
+
+## Cost
+
+None.

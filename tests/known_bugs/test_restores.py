@@ -42,3 +42,19 @@ def test_killed_restore_can_be_repeated_after_its_snapshot_has_expired(
     time.sleep(SNAPSHOT_SECONDS + 2 if has_trigger else 0)
     deployment.run_tool(*arguments)
     check_promise(count_bad_keys() == 0, "the restore stays half applied")
+
+
+@pytest.mark.known_bug("0.3/N44")
+def test_known_bug_restore_undoes_the_overwrite_of_a_key_that_later_gets_a_moved_member(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    deployment.create_cluster()
+    deployment.retry_commands([("SADD", "{s}open", "moved", "a"), ("SADD", "{s}done", "b")])
+    snapshot_id = deployment.run_store_tool("snapshot", "create").strip()
+    deployment.retry_commands([("SADD", "{s}done", "bad")])
+    if has_trigger:
+        deployment.retry_commands([("SMOVE", "{s}open", "{s}done", "moved")])
+    deployment.run_tool("restore", *deployment.store_flags, "--snapshot", snapshot_id, "--apply")
+    [members] = deployment.retry_commands([("SUNION", "{s}open", "{s}done")])
+    assert "moved" in members
+    check_promise("bad" not in members, "the restore left an inserted member")

@@ -226,7 +226,7 @@ impl Admin {
             let Some(permit_count) = permit_counts.get(&namespace) else {
                 return Ok(RestoreSummary::for_restored_namespace());
             };
-            // A later verification would count the writes that follow the commit as concurrent.
+            // A verification after the next flush would count the writes that follow the commit as concurrent.
             let _permit = permits.acquire_many(*permit_count).await?;
             let target = IngestTarget { namespace, job_id, ingest_id: ingests[&namespace].0 };
             let build = self.env.spawn(
@@ -237,11 +237,18 @@ impl Admin {
                 timeout_at(expiry_time, build).await.map_err(|_| IngestError::Closed)??;
             let arguments = comparison.request.expect("the restore has a target").list_arguments();
             has_commit.store(true, Relaxed);
-            let (state, ..) = owners.send_step("COMMIT", namespace, arguments).await?;
+            let (state, batch, _) = owners.send_step("COMMIT", namespace, arguments).await?;
             ensure!(state == "committed", "TIERKV INGEST COMMIT returned the state {state:?}");
             open_ingests.lock().expect("no thread panics").remove(&namespace);
             self.env
-                .spawn(TaskClass::Background, job.clone().verify_namespace(namespace, comparison))
+                .spawn(
+                    TaskClass::Background,
+                    job.clone().verify_namespace(
+                        namespace,
+                        comparison,
+                        (batch > 0).then_some(batch),
+                    ),
+                )
                 .await
         };
         let report = |count| owners.report_progress("Restoring", count);

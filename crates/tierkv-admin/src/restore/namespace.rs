@@ -43,11 +43,19 @@ pub(super) struct Comparison {
     expected_records: Vec<(Position, u64)>,
 }
 
+/// The state of a namespace that a [`ChangeReader`] reads.
+#[derive(Clone, Copy)]
+enum ReadPoint {
+    BelowIngest(IngestTarget),
+    /// See [`BarrierReader::open_through_batch`].
+    ThroughBatch(u64),
+}
+
 /// Reads the changes of one namespace, also when merges replace their objects (K5).
 struct ChangeReader<'a> {
     job: &'a RestoreJob,
     namespace: NamespaceId,
-    target: Option<IngestTarget>,
+    point: ReadPoint,
     reader: Arc<BarrierReader>,
     /// The slots in which data of the snapshot was moved. The first destination of a move loads them.
     move_slots: Option<BTreeSet<u16>>,
@@ -83,7 +91,8 @@ impl RestoreJob {
         namespace: NamespaceId,
         target: Option<IngestTarget>,
     ) -> Result<Comparison> {
-        let mut changes = ChangeReader::open(&self, namespace, target).await?;
+        let point = target.map_or(ReadPoint::ThroughBatch(u64::MAX), ReadPoint::BelowIngest);
+        let mut changes = ChangeReader::open(&self, namespace, point).await?;
         let (mut comparison, mut builder) = (Comparison::default(), None);
         comparison.summary.has_dropped_keys = (changes.reader.list_later_drops())
             .any(|each| each.prefix.starts_with(&self.options.prefix));
@@ -125,13 +134,17 @@ impl RestoreJob {
     }
 
     /// Counts a key of the committed `comparison` as restored only if it has the expected record (K8).
+    /// The writes after `commit_batch` have followed the commit.
     pub async fn verify_namespace(
         self: Arc<Self>,
         namespace: NamespaceId,
         Comparison { mut summary, expected_records, .. }: Comparison,
+        commit_batch: Option<u64>,
     ) -> Result<RestoreSummary> {
         let Some((first_position, _)) = expected_records.first() else { return Ok(summary) };
-        let mut changes = ChangeReader::open(&self, namespace, None).await?;
+        let last_batch = commit_batch.filter(|_| !is_bug_planted("restore_checks_later_batches"));
+        let point = ReadPoint::ThroughBatch(last_batch.unwrap_or(u64::MAX));
+        let mut changes = ChangeReader::open(&self, namespace, point).await?;
         let (mut cursor, mut remaining_count) = (Some(*first_position), expected_records.len());
         while let Some(position) = cursor {
             let page;
@@ -163,17 +176,25 @@ impl RestoreJob {
     async fn open_reader(
         &self,
         namespace: NamespaceId,
-        target: Option<IngestTarget>,
+        point: ReadPoint,
     ) -> Result<Arc<BarrierReader>> {
         let (context, id) = (&self.context, self.options.snapshot_id);
-        let reader = match target {
-            Some(target) => {
+        let reader = match point {
+            ReadPoint::BelowIngest(target) => {
                 let manifest = target.read_manifest(&context.store, &context.env).await?;
                 BarrierReader::open_below_ingest(context.clone(), manifest, id)
             }
-            None => {
-                retry_read(|| BarrierReader::open(context.clone(), namespace, &self.log_reader, id))
-                    .await?
+            ReadPoint::ThroughBatch(batch) => {
+                retry_read(|| {
+                    BarrierReader::open_through_batch(
+                        context.clone(),
+                        namespace,
+                        &self.log_reader,
+                        id,
+                        batch,
+                    )
+                })
+                .await?
             }
         };
         let reader = reader.context(IngestError::UnknownSnapshot)?;
@@ -211,13 +232,9 @@ impl RestoreJob {
 }
 
 impl<'a> ChangeReader<'a> {
-    async fn open(
-        job: &'a RestoreJob,
-        namespace: NamespaceId,
-        target: Option<IngestTarget>,
-    ) -> Result<Self> {
-        let reader = job.open_reader(namespace, target).await?;
-        Ok(Self { job, namespace, target, reader, move_slots: None })
+    async fn open(job: &'a RestoreJob, namespace: NamespaceId, point: ReadPoint) -> Result<Self> {
+        let reader = job.open_reader(namespace, point).await?;
+        Ok(Self { job, namespace, point, reader, move_slots: None })
     }
 
     async fn run_read<T, F: Future<Output = Result<T, ReadError>>>(
@@ -231,7 +248,7 @@ impl<'a> ChangeReader<'a> {
                 result => return Ok(result?),
             }
             record_probe("admin.restore_rereads_head");
-            let reader = self.job.open_reader(self.namespace, self.target).await?;
+            let reader = self.job.open_reader(self.namespace, self.point).await?;
             ensure!(
                 reader.barrier.is_same_state(&self.reader.barrier),
                 IngestError::UnknownSnapshot

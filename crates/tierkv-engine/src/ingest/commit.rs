@@ -84,6 +84,11 @@ impl Namespace {
         status
     }
 
+    /// Returns a batch after which every write has followed the commit of `job_id`, if this owner knows one (K8).
+    pub fn find_commit_batch(&self, job_id: u64) -> Option<u64> {
+        self.ingests.commit_batch.lock().filter(|(id, _)| *id == job_id).map(|(_, batch)| batch)
+    }
+
     fn start_commit(self: &Arc<Self>, request: CommitRequest) -> CommitTask {
         let (sender, status) =
             watch::channel(Ok(CommitProgress::Verifying { verified_segment_count: 0 }));
@@ -130,7 +135,7 @@ impl Namespace {
         let run = verifier.finish(&*self.get_tree()?, uploads.clone()).await?;
         let result = match run.get_record_count() {
             0 => self.publish_edit(run.edit, uploads).await,
-            _ => self.publish_run(run, uploads).await,
+            _ => self.publish_run(job_id, run, uploads).await,
         };
         result.map_err(|error| match error {
             EngineError::Conflict(_) => IngestError::Closed,
@@ -189,6 +194,7 @@ impl Namespace {
     /// Only fencing may cancel the call.
     async fn publish_run(
         &self,
+        job_id: u64,
         run: VerifiedRun,
         uploads: Arc<UploadScope>,
     ) -> Result<(), EngineError> {
@@ -209,6 +215,7 @@ impl Namespace {
             self.wait_for_queued_writes().await?;
         }
         let result = self.publish_edit(run.edit.clone(), uploads).await;
+        *self.ingests.commit_batch.lock() = Some((job_id, self.writer.get_last_batch()));
         self.index.resume_fills();
         self.writer.resume_evaluation();
         result?;

@@ -114,6 +114,8 @@ pub(crate) struct Ingests {
     pub drop_uptime_us: std::sync::atomic::AtomicU64,
     /// The latest commit. At most one runs.
     commit: Mutex<Option<commit::CommitTask>>,
+    /// The job ID of the last run that this owner has published, and the last batch before it.
+    commit_batch: Mutex<Option<(u64, u64)>>,
     /// Former owners committed their batches before this time. `None` if there is no such batch.
     takeover_time: Option<Instant>,
 }

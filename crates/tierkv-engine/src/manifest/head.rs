@@ -13,6 +13,8 @@ use crate::error::EngineError;
 
 /// A busy owner can change an object between any two reads of it.
 const MAX_HEAD_READ_COUNT: usize = 24;
+/// The step of the timeout of [`read_pair_head`] if the writer of the pair is faster than the reader.
+pub(crate) const CHANGING_PAIR_STEP: &str = "reading a stable manifest";
 
 /// An enveloped object that is intact or void (H1).
 #[derive(Clone)]
@@ -146,5 +148,10 @@ pub async fn read_pair_head<M: PairedManifest>(
         }
         (previous, between) = (between, latest);
     }
-    Err(EngineError::Timeout("reading a stable manifest"))
+    let is_changing = previous.manifest.is_some() && between.manifest.is_some();
+    Err(EngineError::Timeout(if is_changing {
+        CHANGING_PAIR_STEP
+    } else {
+        "reading an intact manifest"
+    }))
 }

@@ -11,6 +11,7 @@ pub use cluster_record::{
     read_cluster_record, read_required_cluster_record, update_cluster_record,
 };
 pub(crate) use damaged_pair::LostParentCheck;
+pub(crate) use head::CHANGING_PAIR_STEP;
 pub use head::{Head, ManifestObject, read_head, read_manifest_object, read_pair_head};
 pub(crate) use init::create_enveloped;
 pub use init::initialize_cluster;

@@ -31,8 +31,21 @@ impl BarrierReader {
         reader: &LogReader,
         id: u64,
     ) -> Result<Option<Self>, EngineError> {
+        Self::open_through_batch(context, namespace, reader, id, u64::MAX).await
+    }
+
+    /// Is [`Self::open`] without the logs after `last_batch`. Runs and merged logs can still have later changes.
+    pub async fn open_through_batch(
+        context: Arc<TreeContext>,
+        namespace: NamespaceId,
+        reader: &LogReader,
+        id: u64,
+        last_batch: u64,
+    ) -> Result<Option<Self>, EngineError> {
         let validated_ms = context.store.read_validated_time_ms().await?;
-        let manifest = Arc::new(read_head_with_following_logs(reader, namespace).await?);
+        let mut manifest = read_head_with_following_logs(reader, namespace).await?;
+        manifest.logs.retain(|log| log.first_merged_batch.unwrap_or(log.batch) <= last_batch);
+        let manifest = Arc::new(manifest);
         let head = StoredSnapshot::read_logs(context, reader, &manifest, validated_ms).await?;
         Ok(Self::split_head(head, manifest, id, u64::MAX))
     }

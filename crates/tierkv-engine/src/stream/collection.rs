@@ -16,7 +16,7 @@ use super::tail::{FollowingStreamLogs, list_stream_logs};
 use crate::engine::Engine;
 use crate::error::EngineError;
 use crate::maintenance::Deleter;
-use crate::manifest::{Head, read_head, read_pair_head, swap_pair};
+use crate::manifest::{CHANGING_PAIR_STEP, Head, read_head, read_pair_head, swap_pair};
 use crate::settings::ClusterSettings;
 
 const HEAD_READ_CONCURRENCY: usize = 16;
@@ -126,7 +126,15 @@ impl Engine {
         state: &mut CollectionState,
         start_time: Instant,
     ) -> Result<bool, EngineError> {
-        let mut head: Head<StreamManifest> = read_pair_head(&self.store, stream).await?;
+        let mut head: Head<StreamManifest> = match read_pair_head(&self.store, stream).await {
+            // Its leader still commits, and will seal it.
+            Err(EngineError::Timeout(CHANGING_PAIR_STEP))
+                if !is_bug_planted("busy_stream_is_an_error") =>
+            {
+                return Ok(false);
+            }
+            result => result?,
+        };
         if !head.manifest.is_sealed {
             // A running leader seals its stream at half this age.
             let age_ms =

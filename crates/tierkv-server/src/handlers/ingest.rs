@@ -166,7 +166,9 @@ async fn run_step(
             CommitProgress::Verifying { verified_segment_count } => {
                 ("verifying", [verified_segment_count, 0])
             }
-            CommitProgress::Committed => ("committed", [0, 0]),
+            CommitProgress::Committed => {
+                ("committed", [namespace.find_commit_batch(request.job_id).unwrap_or(0), 0])
+            }
         },
         Step::Abort { ingest_id } => {
             namespace.abort_ingest(ingest_id).await?;

@@ -23,6 +23,7 @@ mod ingest;
 mod keyspace;
 mod ledger;
 mod overload;
+mod partial_restores;
 mod planted_bugs;
 mod ports;
 mod prefix_drops;

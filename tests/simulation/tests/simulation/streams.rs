@@ -71,3 +71,23 @@ fn erasure_waits_for_the_logs_of_a_stream() {
     parameters.node.engine.default_settings.erasure_deadline = 64 * SECOND;
     check_rule("erasure_ignores_streams", parameters, run);
 }
+
+#[test]
+fn stream_that_changes_between_slow_reads_is_no_maintenance_error() {
+    async fn run(world: Arc<World>) {
+        let mut stage = start_attached_stage(&world).await;
+        let (stream, _) = world.monitor.list_used_streams()[0];
+        let rule = FaultRule::new(Fault::Latency(SECOND / 4)).with_method(Method::Get);
+        stage.set_store_faults(0, [rule.with_key(&stream.to_string())]);
+        let start_time = tokio::time::Instant::now();
+        while start_time.elapsed() < 15 * SECOND {
+            stage.write_keys([0]).await;
+            sleep(SECOND / 20).await;
+        }
+        let engine = world.get_process(0).get_node().unwrap().engine.clone();
+        assert_eq!(engine.get_statistics().maintenance_errors_total, 0);
+    }
+    let mut parameters = create_stream_parameters(1);
+    parameters.node.engine.orphan_scan_interval = SECOND.into();
+    check_rule("busy_stream_is_an_error", parameters, run);
+}
