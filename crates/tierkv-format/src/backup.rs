@@ -7,6 +7,7 @@ use crate::checksum::compute_crc64;
 use crate::dropped_prefix::DroppedPrefix;
 use crate::envelope::Envelope;
 use crate::error::FormatError;
+use crate::history::Branch;
 use crate::ledger::{LedgerInfo, OpenMigration};
 
 /// Holds a [`BackupFence`].
@@ -208,6 +209,9 @@ pub struct JournalSection {
     /// After the start or end of a migration. Release 0.3.0 ignores it.
     #[prost(message, optional, tag = "22")]
     pub migrations: Option<JournalMigrations>,
+    /// The last of [`LedgerInfo::branches`], which identify the history of the rows (Z11). Release 0.3.0 omits them.
+    #[prost(message, repeated, tag = "23")]
+    pub branches: Vec<Branch>,
 }
 
 /// The fields of a published [`LedgerInfo`] that migrations change (L5).

@@ -43,9 +43,13 @@ impl Manifest {
 impl LedgerInfo {
     /// See [`Manifest::find_branch_id`].
     pub fn find_branch_id(&self, batch: u64) -> u64 {
-        let branch = self.branches.iter().rfind(|branch| branch.first_batch <= batch);
-        branch.map_or(0, |branch| branch.id)
+        find_branch_id(&self.branches, batch)
     }
+}
+
+/// Is [`Manifest::find_branch_id`] for the last `branches` of a manifest.
+pub fn find_branch_id(branches: &[Branch], batch: u64) -> u64 {
+    branches.iter().rfind(|branch| branch.first_batch <= batch).map_or(0, |branch| branch.id)
 }
 
 #[cfg(test)]

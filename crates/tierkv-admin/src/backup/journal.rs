@@ -1,14 +1,17 @@
 //! Reads, verifies and collects the journal of a backup (Z3, Z11).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tierkv_format::backup::{BackupFence, FENCE_KEY, Journal, JournalSection, parse_upload_id};
+use tierkv_format::history::{Branch, find_branch_id};
 use tierkv_format::{Manifest, NamespaceId};
 use tierkv_runtime::instrument::is_bug_planted;
 use tierkv_store::{ListedName, Priority, Store, StoreError};
-use tokio::sync::OnceCell;
+use tokio::sync::Mutex;
 
 use super::BackupEnded;
 use super::objects::{StoredObject, list_journal, read_object, read_stored_object, retry_step};
@@ -37,6 +40,7 @@ pub(super) struct SectionChain {
     named: BTreeSet<Version>,
     /// The first and last batch of each epoch.
     batch_ranges: BTreeMap<u64, (u64, u64)>,
+    branches: BTreeMap<u64, Vec<Branch>>,
     /// The number, batch and job ID of each drop.
     drops: BTreeSet<(u64, u64, u64)>,
 }
@@ -48,6 +52,9 @@ impl SectionChain {
         for batch in list_batches(section) {
             let (first, last) = self.batch_ranges.entry(section.epoch).or_insert((batch, batch));
             (*first, *last) = (batch.min(*first), batch.max(*last));
+        }
+        if !section.branches.is_empty() {
+            self.branches.entry(section.epoch).or_insert_with(|| section.branches.clone());
         }
         self.drops.extend(
             section.dropped_prefixes.iter().map(|each| (each.number, each.batch, each.job_id)),
@@ -77,7 +84,23 @@ impl SectionChain {
         versions
     }
 
-    /// Returns the last version of each lost section that `copy` does not include, and the reused versions.
+    /// Returns whether `epoch` has another batch than `copy` under the number of that copy's last one.
+    pub fn has_other_history(&self, epoch: u64, copy: &Manifest) -> bool {
+        let own_id = self
+            .branches
+            .get(&epoch)
+            .map_or(0, |branches| find_branch_id(branches, copy.last_batch));
+        let copy_id = copy.find_branch_id(copy.last_batch);
+        self.batch_ranges
+            .get(&epoch)
+            .is_some_and(|(_, batch)| is_beyond_copy((epoch, *batch), copy))
+            && own_id != copy_id
+            && own_id.min(copy_id) != 0
+            && !is_bug_planted("promotion_accepts_other_history")
+    }
+
+    /// Returns the last version of each lost section that `copy` does not include, the reused versions, and
+    /// the first version of each epoch of another history.
     pub fn list_gaps(&self, copy: &Manifest) -> Vec<Version> {
         let missing = self.named.difference(&self.stored).copied();
         missing
@@ -85,6 +108,10 @@ impl SectionChain {
                 is_beyond_copy(*version, copy) && !is_bug_planted("journal_gap_is_ignored")
             })
             .chain(self.list_reused_versions(copy))
+            .chain(
+                (self.batch_ranges.iter().map(|(epoch, (batch, _))| (*epoch, *batch)))
+                    .filter(|(epoch, _)| self.has_other_history(*epoch, copy)),
+            )
             .collect()
     }
 }
@@ -143,44 +170,60 @@ pub(super) fn read_sections<'a>(
     stream::iter(reads).buffer_unordered(CONCURRENT_READ_COUNT)
 }
 
-/// The journal objects that a pass has listed before it read the source.
+/// The journal objects that a pass has read for [`ListedJournal::check_source`].
+#[derive(Default)]
+struct ReadJournal {
+    /// The number of the last listing whose objects were all read.
+    listing_number: u64,
+    keys: BTreeSet<String>,
+    /// By namespace and epoch.
+    last_batches: BTreeMap<(u32, u64), u64>,
+}
+
+/// The journal as one pass knows it.
 pub(super) struct ListedJournal {
+    /// The objects that it has listed before it read the source.
     pub keys: BTreeSet<String>,
-    last_batches: OnceCell<BTreeMap<u32, u64>>,
+    started_listing_count: AtomicU64,
+    read_journal: Mutex<ReadJournal>,
 }
 
 impl ListedJournal {
     pub fn new(keys: BTreeSet<String>) -> Self {
-        Self { keys, last_batches: OnceCell::new() }
+        Self { keys, started_listing_count: AtomicU64::default(), read_journal: Mutex::default() }
     }
 
-    /// Fails if the objects have a batch that `source` lacks. A copy of `source` would then put its later
-    /// deletes before those rows (Z2). Only the first call reads the objects.
+    /// Fails if an earlier epoch has journaled a batch that `source` lacks. A copy of `source` would then put
+    /// its later deletes before those rows (Z2). Concurrent calls share a listing that follows them all.
     pub async fn check_source(
         &self,
         store: &Store,
         backup_id: u64,
         source: &Manifest,
     ) -> Result<()> {
-        let read_last_batches = || async {
-            let (mut batches, mut reads) =
-                (BTreeMap::new(), read_sections(store, backup_id, &self.keys));
-            while let Some((_, result)) = reads.next().await {
-                let sections = match result {
-                    // The end of the pass reports it.
-                    Err(error) if !error.is::<StoreError>() => continue,
-                    result => result?,
-                };
-                for section in sections {
-                    let last_batch: &mut u64 = batches.entry(section.namespace).or_default();
+        let earlier_count = self.started_listing_count.load(SeqCst);
+        let mut journal = self.read_journal.lock().await;
+        if journal.listing_number <= earlier_count {
+            let listing_number = self.started_listing_count.fetch_add(1, SeqCst) + 1;
+            let keys = match is_bug_planted("pass_checks_stale_journal") {
+                true => &self.keys - &journal.keys,
+                false => &list_journal(store).await? - &journal.keys,
+            };
+            let mut reads = read_sections(store, backup_id, &keys);
+            while let Some((keys, sections)) = reads.next().await {
+                for section in sections? {
+                    let last_batch =
+                        journal.last_batches.entry((section.namespace, section.epoch)).or_default();
                     *last_batch = list_batches(&section).fold(*last_batch, u64::max);
                 }
+                journal.keys.extend(keys.into_iter().cloned());
             }
-            anyhow::Ok(batches)
-        };
-        let last_batches = self.last_batches.get_or_try_init(read_last_batches).await?;
+            journal.listing_number = listing_number;
+        }
+        let mut batches =
+            journal.last_batches.range((source.namespace, 0)..(source.namespace, source.epoch));
         ensure!(
-            last_batches.get(&source.namespace).is_none_or(|batch| *batch <= source.last_batch)
+            batches.all(|(_, batch)| *batch <= source.last_batch)
                 || is_bug_planted("pass_copies_source_behind_journal"),
             "the journal has deletes that the cluster's namespace {} lacks; after a crash, start the \
              nodes; after a rollback, promote the backup, or destroy and forget it",

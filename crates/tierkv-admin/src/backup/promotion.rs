@@ -79,7 +79,6 @@ impl LaterChanges {
     pub fn add_section(&mut self, section: JournalSection, copy: &Manifest) -> Result<()> {
         let get_version =
             |batch| Some((section.epoch, batch)).filter(|version| is_beyond_copy(*version, copy));
-        self.chain.add_section(&section);
         self.last_version =
             self.last_version.max(section.last_batch.and_then(get_version).unwrap_or_default());
         self.clock_ms = self.clock_ms.max(section.clock_ms);
@@ -303,7 +302,12 @@ impl Admin {
                 let index =
                     copies.binary_search_by_key(&section.namespace, |(_, head, _)| head.namespace);
                 if let Ok(index) = index {
-                    changes[index].add_section(section, &copies[index].1)?;
+                    let (changes, copy) = (&mut changes[index], &copies[index].1);
+                    changes.chain.add_section(&section);
+                    // Such a row can have data that the copy has deleted, or lack all that the copy has.
+                    if !changes.chain.has_other_history(section.epoch, copy) {
+                        changes.add_section(section, copy)?;
+                    }
                 }
             }
         }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use tierkv_format::backup::{JournalMigrations, JournalRecord, JournalSection};
+use tierkv_format::history::Branch;
 use tierkv_format::key::is_request;
 use tierkv_format::ledger::LedgerEntry;
 use tierkv_format::{DroppedPrefix, NamespaceId, OwnedKey, Position, Record};
@@ -21,6 +22,8 @@ const MAX_PUBLISHED_BYTES: usize = 64 << 20;
 const POOL_SHARE_DIVISOR: usize = 4;
 /// Beyond this, a promotion can keep a further transaction in part (Z13). A delete may have to upload all of it.
 const MAX_TRANSACTION_BYTES: usize = 32 << 20;
+/// A section shows another history than the copy's for this many activations with writes.
+const MAX_BRANCH_COUNT: usize = 16;
 /// A record's entry in the map, and its key's allocation.
 const RECORD_OVERHEAD_BYTES: usize = 160;
 
@@ -43,6 +46,7 @@ pub(super) struct Changes {
     records: BTreeMap<OwnedKey, (u64, Record)>,
     dropped_prefixes: Option<Vec<DroppedPrefix>>,
     migrations: Option<JournalMigrations>,
+    branches: Vec<Branch>,
     byte_count: usize,
 }
 
@@ -90,6 +94,7 @@ impl Changes {
             records,
             dropped_prefixes,
             migrations: self.migrations,
+            branches: self.branches,
             ..JournalSection::default()
         }
     }
@@ -161,6 +166,8 @@ struct Queue {
     /// The last batch that has an entry for each row, until that entry is stored or dropped.
     unstored_rows: BTreeMap<Position, u64>,
     transaction_rows: TransactionRows,
+    /// Empty until the namespace has a ledger, and then constant in the epoch.
+    branches: Vec<Branch>,
     outcome: watch::Sender<Outcome>,
 }
 
@@ -260,8 +267,9 @@ impl JournalQueues {
 
     /// `last_batch` is that of the write queue, whose lock the caller holds.
     pub fn open_queue(&mut self, context: &WriteContext, last_batch: u64) -> QueueId {
-        let id = (context.published.get_manifest().namespace as NamespaceId, context.epoch);
-        self.queues.entry(id).or_insert_with(|| Queue {
+        let manifest = context.published.get_manifest();
+        let id = (manifest.namespace as NamespaceId, context.epoch);
+        let queue = self.queues.entry(id).or_insert_with(|| Queue {
             progress: context.progress.clone(),
             unpublished: VecDeque::new(),
             published: None,
@@ -271,8 +279,13 @@ impl JournalQueues {
             gap_ms: context.clock.get_observed_time_ms(),
             unstored_rows: BTreeMap::new(),
             transaction_rows: TransactionRows::default(),
+            branches: Vec::new(),
             outcome: watch::Sender::default(),
         });
+        if let Some(ledger) = manifest.ledger.as_ref().filter(|_| queue.branches.is_empty()) {
+            queue.branches =
+                ledger.branches.rchunks(MAX_BRANCH_COUNT).next().unwrap_or_default().into();
+        }
         id
     }
 
@@ -412,7 +425,10 @@ impl JournalQueues {
             queue.advance(&mut self.published_bytes, max_bytes);
             let changes = queue.published.take();
             queue.is_uploading = changes.is_some();
-            taken.extend(changes.map(|changes| (*id, changes)));
+            taken.extend(
+                changes
+                    .map(|changes| (*id, Changes { branches: queue.branches.clone(), ..changes })),
+            );
             !is_fenced || queue.is_uploading
         });
         self.upload_bytes = std::mem::take(&mut self.published_bytes);

@@ -15,19 +15,20 @@ async fn roll_back_deletes(world: &Arc<World>) -> Client {
     roll_back_commands(world, "HDEL key note").await
 }
 
-/// Runs a pass, loses five later runs of `command` in an accepted rollback, and keeps the node stopped.
-async fn repair_old_copy(world: &Arc<World>, command: &str) {
-    let (mut client, tool) = start_cluster(world).await;
+type Objects = Vec<(bytes::Bytes, String)>;
+
+/// Writes `key`, runs a pass, and returns the source's objects.
+async fn save_old_copy(world: &Arc<World>) -> (Client, Objects) {
+    let (mut client, _) = start_cluster(world).await;
     run_commands(&mut client, "HSET key holder 1 note 1").await;
     run_one_pass(world).await.unwrap();
     sleep(SECOND).await;
     let read_object = |key: String| (world.backend.read_object(&key).unwrap().bytes, key);
-    let old_objects = Vec::from_iter(list_data_keys(world).into_iter().map(read_object));
-    // The rollback loses the markers of this pass, which copies no further batch.
-    run_one_pass(world).await.unwrap();
-    for _ in 0..5 {
-        run_commands(&mut client, command).await;
-    }
+    (client, list_data_keys(world).into_iter().map(read_object).collect())
+}
+
+/// Puts `old_objects` back, accepts that rollback, and keeps the node stopped.
+async fn repair_old_copy(world: &Arc<World>, old_objects: Objects) {
     world.shut_down_node(0).await;
     world.monitor.disable();
     for key in list_data_keys(world) {
@@ -36,15 +37,26 @@ async fn repair_old_copy(world: &Arc<World>, command: &str) {
     old_objects.into_iter().for_each(|(bytes, key)| world.backend.write_object(&key, bytes));
     let repair = async {
         let options = RepairOptions { accepts_rollback: true, ..RepairOptions::default() };
-        let admin = Admin::open(world.env.clone(), tool.admin.store.clone()).await?;
+        let admin = Admin::open(world.env.clone(), world.backend.create_store(&world.env)).await?;
         admin.apply_repair(&admin.plan_repair(options).await?).await
     };
     SendWrapper::new(repair).await.unwrap();
 }
 
-/// Is [`repair_old_copy`], after which the operator accepts the bucket as the source, and starts the node.
+/// Runs a pass, and loses five later runs of `command` in a rollback.
 async fn roll_back_commands(world: &Arc<World>, command: &str) -> Client {
-    repair_old_copy(world, command).await;
+    let (mut client, old_objects) = save_old_copy(world).await;
+    // The rollback loses the markers of this pass, which copies no further batch.
+    run_one_pass(world).await.unwrap();
+    for _ in 0..5 {
+        run_commands(&mut client, command).await;
+    }
+    roll_back_source(world, old_objects).await
+}
+
+/// Is [`repair_old_copy`], after which the operator accepts the bucket as the source, and starts the node.
+async fn roll_back_source(world: &Arc<World>, old_objects: Objects) -> Client {
+    repair_old_copy(world, old_objects).await;
     let (backup, store) =
         (open_backup(world).await.unwrap(), world.backend.create_store(&world.env));
     let id = backup.cluster_record.source.as_ref().unwrap().id;
@@ -61,7 +73,9 @@ fn repaired_copy_from_before_the_last_pass_changes_nothing_in_the_backup() {
         "outdated_copy_is_source",
         create_single_namespace_parameters(),
         |world| async move {
-            repair_old_copy(&world, "EXISTS key").await;
+            let (_, old_objects) = save_old_copy(&world).await;
+            run_one_pass(&world).await.unwrap();
+            repair_old_copy(&world, old_objects).await;
             world.start_node(0);
             world.wait_until_converged().await;
             assert!(is_indeterminate(&mut Client::new(&world), "DEL key").await);
@@ -69,6 +83,14 @@ fn repaired_copy_from_before_the_last_pass_changes_nothing_in_the_backup() {
             check_promotion(&world, &[("EXISTS key", Reply::Integer(1))]).await;
         },
     );
+}
+
+/// Requires that `pass` fails, and leaves the copy in its epoch.
+async fn check_pass_keeps_copy<T>(world: &World, pass: impl Future<Output = anyhow::Result<T>>) {
+    let store = world.backup_backend.create_store(&world.env);
+    let former_epoch = tierkv_engine::read_head(&store, 0).await.unwrap().manifest.epoch;
+    assert!(pass.await.is_err());
+    assert_eq!(tierkv_engine::read_head(&store, 0).await.unwrap().manifest.epoch, former_epoch);
 }
 
 fn create_single_namespace_parameters() -> Parameters {
@@ -80,7 +102,7 @@ fn pass_after_a_rollback_keeps_the_deletes_that_follow_it() {
     let parameters = create_single_namespace_parameters();
     check_rule("pass_copies_source_behind_journal", parameters, |world| async move {
         run_commands(&mut roll_back_deletes(&world).await, "DEL key").await;
-        run_one_pass(&world).await.unwrap_err();
+        check_pass_keeps_copy(&world, run_one_pass(&world)).await;
         let options = PromotionOptions { accepts_lost_deletes: true, ..Default::default() };
         open_backup(&world).await.unwrap().promote_backup(options, |_, _| ()).await.unwrap();
         check_promotion(&world, &[("EXISTS key", Reply::Integer(0))]).await;
@@ -191,4 +213,74 @@ fn promotion_refuses_two_drops_with_one_number() {
         let error = promote_backup(&world).await.unwrap_err();
         assert!(error.to_string().contains("a repair that lost writes"), "{error:#}");
     });
+}
+
+#[test]
+fn pass_that_is_paused_across_a_rollback_keeps_the_copy() {
+    check_rule(
+        "pass_checks_stale_journal",
+        create_single_namespace_parameters(),
+        |world| async move {
+            let (mut client, old_objects) = save_old_copy(&world).await;
+            let slow_client = world.backup_backend.create_client();
+            let backup = start_backup(&world, slow_client.clone()).await.unwrap();
+            // The pass reads the fence after its listing. A future that nobody polls is a paused process.
+            slow_client.set_client_faults([create_rule(
+                Fault::Latency(2 * SECOND),
+                Method::Get,
+                "backup/fence",
+            )]);
+            let mut pass = Box::pin(backup.run_pass(false, drop));
+            timeout(SECOND, &mut pass).await.unwrap_err();
+            for _ in 0..5 {
+                run_commands(&mut client, "HDEL key note").await;
+            }
+            let mut client = roll_back_source(&world, old_objects).await;
+            run_commands(&mut client, "DEL key").await;
+            slow_client.set_client_faults([]);
+            check_pass_keeps_copy(&world, pass).await;
+        },
+    );
+}
+
+#[test]
+fn pass_that_cannot_read_the_journal_after_a_rollback_keeps_the_copy() {
+    check_scenario(create_single_namespace_parameters(), |world| async move {
+        let mut client = roll_back_deletes(&world).await;
+        run_commands(&mut client, "SET other 1").await;
+        world.backup_backend.set_faults([create_rule(
+            Fault::RepeatedFlipDownload,
+            Method::Get,
+            JOURNAL_PREFIX,
+        )]);
+        check_pass_keeps_copy(&world, run_one_pass(&world)).await;
+        world.backup_backend.clear_faults();
+        run_commands(&mut client, "DEL key").await;
+        let options = PromotionOptions { accepts_lost_deletes: true, ..Default::default() };
+        open_backup(&world).await.unwrap().promote_backup(options, |_, _| ()).await.unwrap();
+        check_promotion(&world, &[("EXISTS key", Reply::Integer(0))]).await;
+    });
+}
+
+#[test]
+fn promotion_applies_no_row_of_another_history() {
+    check_rule(
+        "promotion_accepts_other_history",
+        create_single_namespace_parameters(),
+        |world| async move {
+            let (mut client, old_objects) = save_old_copy(&world).await;
+            run_commands(&mut client, "DEL key").await;
+            run_one_pass(&world).await.unwrap();
+            let mut client = roll_back_source(&world, old_objects).await;
+            for _ in 0..10 {
+                run_commands(&mut client, "SET other 1").await;
+            }
+            run_commands(&mut client, "HDEL key note").await;
+            let error = promote_backup(&world).await.unwrap_err();
+            assert!(error.to_string().contains("a repair that lost writes"), "{error:#}");
+            let options = PromotionOptions { accepts_lost_deletes: true, ..Default::default() };
+            open_backup(&world).await.unwrap().promote_backup(options, |_, _| ()).await.unwrap();
+            check_promotion(&world, &[("EXISTS key", Reply::Integer(0))]).await;
+        },
+    );
 }
