@@ -303,3 +303,29 @@ def test_known_bug_forgotten_backup_that_outlives_its_source_is_not_promoted(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     check_forgotten_backup(deployment, has_trigger, None)
+
+
+def test_erase_repeats_an_unacknowledged_erasure_of_a_key_with_an_earlier_receipt(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    _, backup = start_with_backup(deployment)
+    key_path = deployment.directory / "keys.txt"
+    key_path.write_text("key")
+    case_flags = ["--case=first", f"--case-directory={deployment.directory}"]
+    arguments = ["erase", f"--keys-from={key_path}", *case_flags, deployment.address_flag]
+    assert deployment.run_tool(*arguments).returncode == 0
+    deployment.retry_commands([("TIERKV", "UNBLOCK", "key")])
+    deployment.retry_commands([("SET", "key", "again")])
+    run_pass(deployment, backup)
+    if has_trigger:
+        backup.stop_process()
+    erase = deployment.spawn("erase", [deployment.binary, *arguments])
+    wait_until(lambda: deployment.try_commands([("EXISTS", "key")]) == [0], "the second erasure")
+    erase.kill()
+    erase.wait()
+    deployment.stop_nodes()
+    if has_trigger:
+        backup = start_stand_in(deployment, "backup", backup.port)
+    deployment.start_nodes()
+    assert deployment.run_tool(*arguments).returncode == 0
+    check_delete_holds(deployment, backup, has_trigger=False)

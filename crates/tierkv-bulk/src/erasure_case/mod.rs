@@ -39,7 +39,7 @@ fn fetch_identity(address: &str, connect: &Connect<'_>) -> Result<ClusterIdentit
 }
 
 /// Adds the keys in the file at `key_path` to the case, and erases those that lack a valid receipt or
-/// were unblocked.
+/// a block.
 pub fn erase_case(
     key_path: &Path,
     options: &CaseOptions,
@@ -76,6 +76,8 @@ pub fn erase_case(
     };
     for (index, reply) in indexes.iter().zip(run_command(&case, "Reading keys", "EXISTS")?) {
         let entry = &mut case.entries[*index];
+        // An unacknowledged ERASE would make the former receipt valid again.
+        entry.receipt = None;
         if let Value::Int(count) = reply {
             entry.had_row = entry.had_row.max(Some(count > 0));
         }

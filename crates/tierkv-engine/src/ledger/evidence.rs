@@ -10,6 +10,7 @@ use super::{Ledger, Source};
 use crate::error::ReadError;
 use crate::namespace::Namespace;
 use crate::snapshot::get_live_record;
+use crate::write::is_blocking;
 
 /// A receipt of format version 1 is a bare time. A smaller number is a mistake, such as the reply of DEL.
 const EARLIEST_UNBOUND_RECEIPT_MS: u64 = 1_000_000_000_000;
@@ -142,15 +143,19 @@ impl Namespace {
         }
     }
 
-    /// Returns whether `TIERKV UNBLOCK` has followed the latest ERASE of `key`, as of this call.
-    pub fn is_unblocked(
+    /// Returns whether `TIERKV UNBLOCK` or `erase_block` has ended the block of the latest ERASE of `key`, as of this call.
+    pub fn has_block_ended(
         &self,
         key: Key<'_>,
     ) -> impl Future<Output = Result<bool, ReadError>> + use<> {
         let deadline = Instant::now() + self.engine.config.read_timeout.get();
         let entry_key = self.ledger.key.compute_entry_key(key, Deletion::Erase);
         let record = self.load_stored_record(entry_key.view(), deadline);
-        async move { Ok(decode_entry(record.await?)?.is_some_and(|entry| entry.is_unblocked)) }
+        let block_ms = self.engine.get_settings().erase_block.as_millis() as u64;
+        let (ledger, start_ms) = (self.ledger.clone(), self.get_time_ms().saturating_sub(block_ms));
+        async move {
+            Ok(record.await?.is_some_and(|record| !is_blocking(&ledger, record.view(), start_ms)))
+        }
     }
 
     /// Returns the newest record of `key` as of this call, even a tombstone. Unlike a read, it does not

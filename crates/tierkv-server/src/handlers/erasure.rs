@@ -76,12 +76,14 @@ impl Session {
         let label = CommandLabel::new(request, Some(slot));
         let key = worker.server.key_hasher.hash_key(arguments.get(1));
         let check = guard.get_namespace().check_erasure(key, arguments.get(2));
-        let is_unblocked = needs_block.then(|| guard.get_namespace().is_unblocked(key));
+        let has_block_ended = needs_block.then(|| guard.get_namespace().has_block_ended(key));
         let get_reply = async move {
-            if let Some(is_unblocked) = is_unblocked
-                && is_unblocked.await?
+            if let Some(has_block_ended) = has_block_ended
+                && has_block_ended.await?
             {
-                return Ok("-NOTERASED TIERKV UNBLOCK has ended the block of the key\r\n");
+                return Ok(
+                    "-NOTERASED TIERKV UNBLOCK or erase_block has ended the block of the key\r\n",
+                );
             }
             check.await.map(get_erasure_reply)
         };

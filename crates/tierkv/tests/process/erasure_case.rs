@@ -70,3 +70,17 @@ fn a_report_succeeds_only_while_every_key_of_the_case_is_erased() {
         assert!(error.contains("belongs to cluster"), "{error}");
     }
 }
+
+#[test]
+fn repeat_erases_a_key_again_once_its_block_has_ended() {
+    let (cluster, directory) = (Cluster::start(1, 1, ""), tempfile::tempdir().unwrap());
+    run_to_success(&mut cluster.store.create_command(&["configure", "--erase-block=1s"]));
+    std::fs::write(directory.path().join("keys.txt"), "key").unwrap();
+    let (mut client, mut erase) =
+        (cluster.create_client(), create_case_command("erase", &cluster, directory.path()));
+    run_to_success(&mut erase);
+    wait_until("the block ends", || client.run_command(&["INCR", "key"]) == Reply::Integer(1));
+    assert_eq!(client.run_command(&["DEL", "key"]), Reply::Integer(1));
+    let output = run_to_success(&mut erase);
+    assert!(output.contains("1 keys are erased, 0 of them by an earlier run"), "{output}");
+}
