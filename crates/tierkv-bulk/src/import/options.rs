@@ -153,6 +153,14 @@ impl ImportOptions {
         self.replace_concurrent_writes && self.needs_job()
     }
 
+    /// Returns whether an option lifts L11.
+    pub(super) fn restores_ended_data(&self) -> bool {
+        self.restore_ended_data
+            || self.accept_lost_deletes
+            || self.undo_flushall
+            || self.restore_erased
+    }
+
     /// Returns the options of IMPORT that relax its filter.
     pub(super) fn list_filter_keywords(&self) -> Vec<&'static [u8]> {
         let keywords = [

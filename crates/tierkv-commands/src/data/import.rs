@@ -283,7 +283,7 @@ impl<'a> ImportRow<'a> {
 
     /// Returns whether the row may bring back nothing that has ended, if it is of the cluster's own history.
     pub fn must_keep_ended_data(&self) -> bool {
-        self.branch_id != 0
+        (self.branch_id != 0 || self.source_batch == Some(0))
             && self.mirror_id.is_none()
             && !(self.accepts_lost_deletes || self.ignores_flushall || self.restores_ended_data)
             && self.restore_before_ms.is_none()

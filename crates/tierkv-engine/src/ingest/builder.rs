@@ -204,7 +204,7 @@ impl IngestBuilder {
             accepts_lost_deletes: ingest.accepts_lost_deletes,
             ..Source::default()
         };
-        let must_keep_ended_data = self.included_batch.is_some()
+        let must_keep_ended_data = (self.included_batch.is_some() || self.source_batch == Some(0))
             && !self.overrides.restores_ended_data
             && !(ingest.accepts_lost_deletes || ingest.ignores_drops || ingest.restores_erased);
         let positions = Vec::from_iter(

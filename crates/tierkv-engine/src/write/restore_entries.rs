@@ -40,9 +40,9 @@ impl Transaction<'_> {
         })
     }
 
-    /// Returns whether `source` is an export of this namespace's own history.
+    /// Returns whether `source` is an export of this namespace's own history. Every history has batch 0.
     pub fn is_own_export(&self, source: Source) -> bool {
-        self.deletions.ledger.find_included_batch(source) > 0
+        source.last_batch == Some(0) || self.deletions.ledger.find_included_batch(source) > 0
     }
 
     /// Returns the expiry time of `key`, which is 0 if it is absent, and `None` if it has none or was not read.

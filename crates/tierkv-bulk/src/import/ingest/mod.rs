@@ -135,6 +135,11 @@ pub fn ingest_files(
         let has_later_export = (files.iter().filter_map(|file| file.snapshot))
             .any(|snapshot| snapshot.last_batch > source_batches[&snapshot.namespace].0);
         let has_cleared_branch = clear_unshared_branches(&mut source_batches, &files, is_exact);
+        ensure!(
+            !has_cleared_branch || options.restores_ended_data(),
+            "beside another source, --bulk would restore the trimmed and expired data of the cluster's own export; \
+             import the export by itself, or pass --restore-ended-data"
+        );
         summary.has_uncertain_deletes = has_later_export || has_cleared_branch;
         let is_cleared = source_batches
             .iter()

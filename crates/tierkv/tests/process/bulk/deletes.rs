@@ -83,10 +83,27 @@ fn source_beside_a_newer_export_restores_no_deleted_key_or_field() {
         assert_deleted();
         fixture.assert_bulk_import_fails(
             &format!("{arguments} --replace"),
+            "import the export by itself",
+        );
+        fixture.assert_bulk_import_fails(
+            &format!("{arguments} --replace --restore-ended-data"),
             "may have been written again",
         );
         assert_deleted();
     }
+}
+
+#[test]
+fn export_of_only_bulk_imported_rows_restores_no_expired_key() {
+    let fixture = Fixture::start();
+    fixture.write_file("rows.csv", "key,v\na,1\n");
+    fixture.run_bulk_import("rows.csv --replace");
+    fixture.run_export();
+    fixture.run_command("PEXPIRE a 100");
+    wait_until("the key expires", || fixture.run_command("EXISTS a") == redis::Value::Int(0));
+    fixture.assert_import_fails("export", "1 rows were not imported");
+    fixture.assert_bulk_import_fails("export", "1 rows were not imported");
+    fixture.assert_hash("a", "");
 }
 
 #[test]
