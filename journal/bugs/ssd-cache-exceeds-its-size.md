@@ -18,6 +18,7 @@ The space for a rewrite's copy is capped at a sixth of the cache, but a larger c
 A write now waits until the blocks of deleted files are free, if it needs them, and reserves space for the rows that it keeps because they are hot in RAM.
 
 A larger copy reserves the missing space. If that is not free, the new version is built in the write buffer of compactions, and stored after the old file is deleted. Lookups use it from RAM meanwhile.
+The merge of a log also closes its handle first, which had kept the old blocks allocated: the tester's case peaked at 120% before that, and at 60% after.
 A file that fits neither is not copied; eviction deletes it whole.
 
 Three attempts without that buffer had failed:

@@ -210,6 +210,8 @@ impl Appender {
         let byte_limit =
             (file.get_extract_bytes() / 4).clamp(MIN_LOG_BYTE_LIMIT, MAX_LOG_BYTES / 4);
         if file.measure_log(LogIndex::get_byte_count) > byte_limit {
+            // The handle would keep the blocks of the old version allocated.
+            drop(file);
             storage.rewrite_file(segment, &guard, Changes::default()).await?;
         }
         Ok(())
