@@ -23,6 +23,8 @@ use super::version::OwnedRow;
 const RECLAIM_DELAY: Duration = Duration::from_secs(1);
 /// The same for large rows. It limits the passes while replaced rows are still needed.
 const LARGE_RECLAIM_DELAY: Duration = Duration::from_millis(50);
+/// The rows of a closed index of this size count as large.
+const LARGE_CLOSED_BYTES: usize = 2 << 20;
 const RETRY_DELAY: Duration = Duration::from_millis(10);
 /// The eviction steps that one fill runs at most. A background task runs the rest.
 const MAX_INLINE_STEP_COUNT: usize = 16;
@@ -235,15 +237,20 @@ impl RowCache {
         assert!(index.belongs_to(&self.state.usage), "the index belongs to another cache");
         let address = Arc::as_ptr(index).cast_mut();
         // The lock excludes a promotion in between.
-        index.update(|index| {
+        let used_bytes = index.update(|index| {
             let pointers =
                 self.state.directory.get().into_iter().flat_map(|directory| &directory.pointers);
             for pointer in pointers.filter(|pointer| pointer.load(Relaxed) == address) {
                 let _ = pointer.compare_exchange(address, std::ptr::null_mut(), AcqRel, Relaxed);
             }
             index.close();
+            index.get_clean_bytes() + index.sum_dirty_rows().byte_count
         });
         self.state.usage.rows_retired.notify_one();
+        // A discarded replica starts again at once, and its pool no longer counts these rows.
+        if used_bytes >= LARGE_CLOSED_BYTES {
+            self.state.usage.large_rows_retired.notify_one();
+        }
     }
 
     #[inline]

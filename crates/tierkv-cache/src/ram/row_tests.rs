@@ -213,6 +213,17 @@ async fn replaced_large_rows_are_freed_before_they_add_up() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn large_closed_index_is_freed_promptly() {
+    let (cache, [index]) = create_cache(1 << 20);
+    (0..500).for_each(|key| write_record(&index, &create_record(key, &[0; 10_000]), 1));
+    index.update(|index| index.publish(1));
+    cache.close_index(&index);
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    let statistics = cache.get_statistics();
+    assert_eq!((statistics.entries, statistics.retired_bytes), (0, 0));
+}
+
+#[tokio::test(start_paused = true)]
 async fn guard_delays_the_free_of_a_removed_row() {
     let (cache, [index]) = create_cache(1 << 20);
     let record = create_record(1, b"value");
