@@ -18,6 +18,11 @@ A script may read any key of its slot, so the next read waited for it (U6), and 
 A plain read now starts at once, and reads again if an earlier script of its slot has, as a later script does.
 The test of the order changed in one expectation: with its planted bug, the final `GET` now goes back in time like the scripts before it.
 
+An independent model tester found two regressions in the first version, which `large_replies_do_not_wait_in_the_client_buffers_behind_a_cold_script` and `reads_behind_a_script_that_reads_again_load_together` show:
+
+- The replies waited in the client buffers without credit, so 100 reads of 500 kB got `OOM` (0.3/forward-check-2). One of over 4 KiB is now discarded, and read again at its turn.
+- Second reads ran one at a time, so 399 of them took 11 s if the row cache had lost their rows (0.3/forward-check-3). A read now ends its turn once its second read has started.
+
 ## Cost
 
-Such a read takes the slower path of a cold read, and its reply waits in the client buffers. So a read of over 64 KiB in RAM still waits for the script, as do transactions and reads behind an unanswered write.
+Such a read takes the slower path of a cold read, and can load its row twice. A read of over 64 KiB in RAM still waits for the script, as do transactions and reads behind an unanswered write.

@@ -8,6 +8,7 @@ use tierkv_store::{Fault, FaultRule};
 use tokio::time::{Instant, sleep};
 
 use crate::harness::{Deployment, Node};
+use crate::pipelines::create_cold_deployment;
 
 const READ_SCRIPT: &str = "EVAL_RO return(redis.call('GET',ARGV[1])) 1";
 
@@ -117,6 +118,20 @@ async fn reads_between_cold_scripts_load_and_fail_with_them() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn large_replies_do_not_wait_in_the_client_buffers_behind_a_cold_script() {
+    let node = start_cold_node(Fault::Latency(Duration::from_millis(300))).await;
+    let mut client = node.connect();
+    client.call("SETRANGE {t}large 59999 x").await;
+    let script = format!("{READ_SCRIPT} {{t}}0 {{t}}0");
+    client.send(&[&[&*script][..], &["GET {t}large"; 100]].concat()).await;
+    sleep(Duration::from_millis(100)).await;
+    let used_bytes = node.server.get_client_buffer_bytes();
+    assert!(used_bytes < 1 << 20, "{used_bytes}");
+    assert_eq!(client.receive().await, "$1");
+    assert!(client.receive_replies(100).await.iter().all(|reply| reply.len() > 60_000));
+}
+
+#[tokio::test(start_paused = true)]
 async fn later_write_waits_for_a_read_that_reads_again() {
     let node = start_cold_node(Fault::Latency(Duration::from_millis(300))).await;
     let script = format!("{READ_SCRIPT} {{t}}0 {{t}}1");
@@ -219,6 +234,41 @@ async fn long_scripts_of_one_slot_read_their_rows_only_when_it_is_their_turn() {
     let script = "EVAL_RO for\ti=1,1e6\tdo\tend\treturn(1) 1 k";
     node.connect().check_pipeline(&[(script, ":1"); 5]).await;
     assert_eq!(take_probe_counts()["server.script_leaves_event_loop"], 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn waiting_long_scripts_move_with_their_namespace() {
+    let deployment = Deployment { has_standbys: false, ..create_cold_deployment() };
+    let [entry, owner] = deployment.start_nodes().await;
+    let (key, mut client) = (owner.find_owned_key(), entry.connect_to_port(Port::Proxy));
+    client.call(&format!("SETRANGE {key} 100000 x")).await;
+    sleep(Duration::from_secs(5)).await;
+    let slow_tables = FaultRule::new(Fault::Latency(Duration::from_millis(500)));
+    owner.backend.set_client_faults([slow_tables.with_key("/table/")]);
+    take_probe_counts();
+    client.send(&vec![format!("EVAL_RO for\ti=1,1e6\tdo\tend\treturn(1) 1 {key}"); 5]).await;
+    sleep(Duration::from_millis(10)).await;
+    let (replies, ()) = tokio::join!(biased; client.receive_replies(5), owner.cluster.shut_down());
+    assert_eq!(replies, [":1"; 5]);
+    assert!(take_probe_counts().contains_key("server.script_yields_to_move"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_behind_a_script_that_reads_again_load_together() {
+    let deployment = create_cold_deployment();
+    let [node] = deployment.start_nodes().await;
+    let mut client = node.connect();
+    let writes = (0..20).map(|index| format!("SETRANGE {{t}}{index} 100000 x"));
+    client.run_pipeline(&Vec::from_iter(writes)).await;
+    sleep(Duration::from_secs(5)).await;
+    let slow_tables = FaultRule::new(Fault::Latency(Duration::from_millis(200)));
+    deployment.backend.set_faults([slow_tables.with_key("/table/")]);
+    let script = "EVAL_RO return(redis.call('STRLEN','{t}1')) 1 {t}0".to_owned();
+    let reads = (2..20).map(|index| format!("STRLEN {{t}}{index}"));
+    let (commands, start_time) =
+        (Vec::from_iter([script].into_iter().chain(reads)), Instant::now());
+    assert_eq!(client.run_pipeline(&commands).await, [":100001"; 19]);
+    assert!(start_time.elapsed() < Duration::from_secs(2), "{:?}", start_time.elapsed());
 }
 
 #[tokio::test(start_paused = true)]

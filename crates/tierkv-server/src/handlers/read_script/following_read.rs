@@ -16,6 +16,9 @@ use crate::handlers::read::{
 use crate::handlers::{Flow, Session, Wait, route_read};
 use crate::monitoring::CommandLabel;
 
+/// A larger reply is not kept while an earlier request of its slot runs.
+const MAX_WAITING_REPLY_BYTES: usize = 4 << 10;
+
 impl Session {
     #[cold]
     pub(in crate::handlers) fn start_following_read(
@@ -46,7 +49,7 @@ impl Session {
                 namespace.read_in_sequence(&views, sequence)
             }
         };
-        let mut read = start_read(&mut self.read_sequence);
+        let read = start_read(&mut self.read_sequence);
         match &read {
             // It has no load to overlap, and its reply would occupy the client buffers meanwhile.
             Read::Ready(snapshot) if count_value_bytes(snapshot) > LARGE_REPLY_BYTES => {
@@ -77,21 +80,39 @@ impl Session {
                 render_snapshot(&worker, protocol, left, render)
                     == render_snapshot(&worker, protocol, right, render)
             };
-            let (reply, required_clock_ms, _reservation) = loop {
-                let rows = wait_for_rows(&worker, &guard, read, cost, deadlines, is_same_reply);
-                let result = rows.await.and_then(|snapshot| {
-                    let reply = render_loaded_rows(&worker, protocol, &snapshot, render)?;
-                    let reservation = worker.server.client_memory.force_reserve(reply.len());
-                    Ok((reply, snapshot.required_clock_ms, reservation))
-                });
-                // After a failure, the later commands must still follow the earlier scripts.
-                if !order.wait_for_predecessor().await || result.is_err() {
-                    break result?;
-                }
-                record_probe("server.read_follows_repeated_read");
-                read = start_read(&mut ReadSequence::default());
+            let finish_read = async |read| {
+                let snapshot =
+                    wait_for_rows(&worker, &guard, read, cost, deadlines, is_same_reply).await?;
+                let reply = render_loaded_rows(&worker, protocol, &snapshot, render)?;
+                let reservation = worker.server.client_memory.force_reserve(reply.len());
+                Ok::<_, Failure>((reply, snapshot.required_clock_ms, reservation))
             };
-            drop(order);
+            let mut first_result = Some(finish_read(read).await);
+            if order.is_predecessor_running() {
+                // No credit covers a reply while it waits. The first read has still loaded its rows.
+                first_result.take_if(|result| {
+                    result.as_ref().is_ok_and(|(reply, ..)| reply.len() > MAX_WAITING_REPLY_BYTES)
+                });
+            }
+            // After a failure, the later commands must still follow the earlier scripts.
+            if order.wait_for_predecessor().await {
+                first_result.take_if(|result| result.is_ok());
+            }
+            let (reply, required_clock_ms, _reservation) = match first_result {
+                Some(result) => {
+                    drop(order);
+                    result?
+                }
+                None => {
+                    record_probe("server.read_follows_repeated_read");
+                    order.has_read_again.send_replace(true);
+                    let mut sequence = ReadSequence::default();
+                    let read = start_read(&mut sequence);
+                    // Its state is fixed, unless it may still include a queued write.
+                    let _order = sequence.has_unfinished_read().then_some(order);
+                    finish_read(read).await?
+                }
+            };
             finish_confirmation(&worker, &guard, confirmation, required_clock_ms, deadlines)
                 .await?;
             Ok(reply)

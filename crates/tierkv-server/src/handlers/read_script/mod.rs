@@ -20,7 +20,7 @@ use super::read::{ReadDeadlines, check_reply_size, finish_confirmation, wait_for
 use super::write::{Script, check_key_count, run_queued_read};
 use super::{Flow, HandlerResult, Session, Wait, get_common_slot, route_request};
 use crate::connection::{Cost, OperationResult, Request};
-use crate::failure::Failure;
+use crate::failure::{Failure, Redirect};
 use crate::monitoring::CommandLabel;
 use crate::worker::Worker;
 
@@ -115,6 +115,7 @@ impl Session {
     ) -> Flow {
         let (deadlines, has_predecessor) =
             (self.get_read_deadlines(request.batch), self.read_scripts.is_running(slot));
+        let is_repeatable = (self.proxy.is_some() || self.is_link()) && script.watches.is_empty();
         let held = match route_request(&mut self.router, &mut self.replies, request, slot) {
             Ok(held) => held,
             Err(flow) => return flow,
@@ -164,6 +165,7 @@ impl Session {
             worker: self.worker.clone(),
             guard: held.guard.clone(),
             slot,
+            is_repeatable,
             watch_check,
             cost,
             deadlines,
@@ -187,6 +189,8 @@ struct ScriptOperation {
     slot: u16,
     /// The watches of a transaction, which are checked after its run.
     watch_check: Option<Script>,
+    /// Its entry node repeats it after a redirect, so the client sees none.
+    is_repeatable: bool,
     cost: Cost,
     deadlines: ReadDeadlines,
     thread_turn: Arc<Mutex<()>>,
@@ -233,6 +237,11 @@ impl ScriptOperation {
                 self.order.wait_for_predecessor().await;
                 let _turn = self.thread_turn.lock().await;
                 let permit = job.acquire_thread().await?;
+                // Its guard would hold the move, and so the writes of all clients, until all scripts have run.
+                if self.is_repeatable && self.guard.is_moving() {
+                    record_probe("server.script_yields_to_move");
+                    return Err(Failure::Redirect(Redirect::TryAgain));
+                }
                 self.order.has_read_again.send_replace(true);
                 snapshot =
                     self.wait_for_snapshot(job.start_read(&mut ReadSequence::default())).await?;
@@ -299,6 +308,10 @@ struct SlotOrder {
 }
 
 impl SlotOrder {
+    fn is_predecessor_running(&self) -> bool {
+        self.predecessor.as_ref().is_some_and(|predecessor| predecessor.has_changed().is_ok())
+    }
+
     /// Returns whether an earlier script of the slot may have seen a newer state than this one has.
     async fn wait_for_predecessor(&mut self) -> bool {
         let Some(mut predecessor) = self.predecessor.take() else { return false };

@@ -1,0 +1,24 @@
+# One client's long read-only scripts delayed a planned move, and failed other clients' writes
+
+- ID: 0.3/clients3-6
+- State: partly fixed
+- Found by: an independent model tester of the clients
+- Test: `waiting_long_scripts_move_with_their_namespace` in `crates/tierkv-server/tests/server/read_only_scripts.rs`
+
+## Symptom
+
+An owner stopped beside 100 pipelined scripts of 90 ms. Other clients' writes waited 2.3 to 3.1 s instead of 0.2 s, and some got `UNAVAILABLE`.
+
+## Cause
+
+Each waiting script holds its namespace, so the move waited out its timeout.
+
+## Fix
+
+A script that gets its thread during a move is refused, and its entry node sends it to the new owner. With 100 ms of store latency, writes then waited 1.4 s in one run, against 3.1 s.
+
+**Still open**, as a trigger of [slow moves](planned-moves-fail-writes.md): a script on the direct port, or in a watched transaction, still holds the move, because its client would see the refusal.
+
+## Cost
+
+Such a script gets `UNAVAILABLE` if the move takes over 2 s. That happened to 84 of 200 in one run on saturated cores.
