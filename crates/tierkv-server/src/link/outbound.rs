@@ -78,6 +78,8 @@ pub(crate) struct Link {
     pub id: u64,
     pub process_id: u64,
     pub version: LinkVersion,
+    /// The owner starts no write after its expiry (F6). One of release 0.3.0 may.
+    pub has_write_expiry: bool,
     pub witness_cache: WitnessCache,
     pub owner_polls: OwnerPolls,
     pub silence: Arc<SilenceDetector>,
@@ -101,6 +103,8 @@ impl Link {
             id: worker.server.env.next_u64(),
             process_id: peer.identity.process_id,
             version,
+            // This feature and the expiry were added in the same release.
+            has_write_expiry: peer.supported_features.contains(Feature::SeparateRights),
             witness_cache: WitnessCache::default(),
             owner_polls: OwnerPolls::default(),
             silence: Arc::default(),

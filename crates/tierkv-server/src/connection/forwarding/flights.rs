@@ -49,8 +49,8 @@ pub(super) struct Flights {
     pub mailbox: Arc<Mailbox>,
     /// The first event, if it waits for its entry round. Later ones wait too, which keeps their order.
     pub unconfirmed_event: Option<(u64, LinkEvent)>,
-    /// Each yields the key of a lost flight once its writes can no longer start.
-    pub settlements: Option<FuturesUnordered<BoxFuture<'static, usize>>>,
+    /// Each yields the key of a lost flight, and whether its writes can no longer start.
+    pub settlements: Option<FuturesUnordered<BoxFuture<'static, (usize, bool)>>>,
     /// Runs the commands for this node that could not start in place.
     pub local_executor: Option<Box<Executor>>,
     pub local_responses: Vec<(u64, Vec<u8>, bool)>,

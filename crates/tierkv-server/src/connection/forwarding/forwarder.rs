@@ -250,7 +250,7 @@ impl Forwarder {
         self.pipeline.record_output(is_output_full, Instant::now);
     }
 
-    /// Returns whether anything happened.
+    /// Returns whether anything happened. After an error, the connection must close without a reply.
     #[inline]
     pub(in crate::connection) fn poll_commands(
         &mut self,
@@ -259,7 +259,7 @@ impl Forwarder {
     ) -> io::Result<bool> {
         let now = Instant::now();
         state.replies.max_held_bytes = state.limits.reply_bytes;
-        let mut has_progress = self.poll_responses(context, state, now);
+        let mut has_progress = self.poll_responses(context, state, now)?;
         has_progress |= self.poll_hedges(context, state, now);
         let check_count = state.gate.get_finished_check_count();
         if std::mem::replace(&mut self.finished_check_count, check_count) != check_count {

@@ -1,6 +1,7 @@
 //! Reports the outcomes of a connection's batches to its pipeline, and their replies to its reply queue.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::ops::Range;
 use std::task::{Context, Poll};
 
@@ -26,7 +27,7 @@ impl Forwarder {
         context: &mut Context<'_>,
         state: &mut ConnectionState<'_>,
         now: Instant,
-    ) -> bool {
+    ) -> io::Result<bool> {
         let mut has_progress = false;
         while let Poll::Ready((tag, event)) = (self.flights.unconfirmed_event.take())
             .map_or_else(|| self.flights.mailbox.poll_event(context), Poll::Ready)
@@ -56,8 +57,12 @@ impl Forwarder {
             }
         }
         while let Some(settlements) = &mut self.flights.settlements
-            && let Poll::Ready(Some(key)) = settlements.poll_next_unpin(context)
+            && let Poll::Ready(Some((key, is_settled))) = settlements.poll_next_unpin(context)
         {
+            if !is_settled {
+                // A write may still start, so no reply to it or to a later command would be safe.
+                return Err(io::Error::other("a forwarded write has no known outcome"));
+            }
             for number in self.pipeline.close_batch(&self.flights.running.remove(key).batch) {
                 self.pipeline.try_finish_command(number, true, now);
                 let failure = Failure::Indeterminate("the link to the owner of the slot was lost");
@@ -65,7 +70,7 @@ impl Forwarder {
             }
             has_progress = true;
         }
-        has_progress
+        Ok(has_progress)
     }
 
     fn apply_response(
@@ -193,7 +198,7 @@ impl Forwarder {
         let deadline = self.write_deadlines.get_reply_deadline(arrival_time);
         let settlement = wait_until_settled(state.worker.clone(), link, writes, deadline);
         let settlements = self.flights.settlements.get_or_insert_default();
-        settlements.push(settlement.map(move |()| key).boxed());
+        settlements.push(settlement.map(move |is_settled| (key, is_settled)).boxed());
     }
 
     #[inline]

@@ -8,7 +8,6 @@ use std::time::Duration;
 use tierkv_runtime::instrument::record_probe;
 use tokio::time::Instant;
 
-use crate::connection::forwarding::destinations::LOCAL_LINK_ID;
 use crate::connection::forwarding::forwarder::{ConnectionState, Forwarder};
 use crate::connection::write_gate::get_reply_timeout;
 use crate::failure::Failure;
@@ -71,7 +70,7 @@ impl Forwarder {
         }
     }
 
-    /// Returns the first unfinished command and its reply deadline, if it is a write on a link.
+    /// Returns the first unfinished command and its reply deadline, if it is a write on a link with expiries.
     #[inline]
     fn find_leading_write(
         &mut self,
@@ -81,7 +80,9 @@ impl Forwarder {
         let write = self.pipeline.get_command(number).payload.write.as_ref()?;
         // A write that its owner refuses for its age is sent again if its time has been renewed (A3).
         let arrival_time = state.arrivals.refresh_arrival(write.arrival).time;
-        (link_id != LOCAL_LINK_ID)
+        let mut links = self.flights.running.iter().filter_map(|(_, flight)| flight.link.as_ref());
+        let link = links.find(|link| link.id == link_id)?;
+        link.has_write_expiry
             .then(|| (number, self.write_deadlines.get_reply_deadline(arrival_time)))
     }
 }

@@ -25,14 +25,14 @@ use crate::worker::Worker;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(20);
 
-/// Returns once each write that was sent on `lost_link` is in the commit order or never will be.
-/// `writes` has the highest named epoch and a slot for each namespace. All have expired by `deadline`.
+/// Returns whether, by `deadline`, each write that was sent on `lost_link` is in the commit order or never will be.
+/// `writes` has the highest named epoch and a slot for each namespace. If the link has expiries, all precede `deadline`.
 pub(super) async fn wait_until_settled(
     worker: Arc<Worker>,
     lost_link: Arc<Link>,
     writes: BTreeMap<NamespaceId, (u64, u16)>,
     deadline: Instant,
-) {
+) -> bool {
     let (worker, lost_link, links) = (&worker, &lost_link, &worker.server.links);
     let settle_namespace = |(namespace, (epoch, slot)): (NamespaceId, (u64, u16))| async move {
         while links.get_epoch(namespace) <= epoch {
@@ -63,7 +63,9 @@ pub(super) async fn wait_until_settled(
         && timeout_at(deadline, join_all(writes.into_iter().map(settle_namespace))).await.is_err()
     {
         record_probe("server.lost_write_expired");
+        return lost_link.has_write_expiry;
     }
+    true
 }
 
 /// Returns the epoch in which the peer serves `slot`, or 0 if it does not.
