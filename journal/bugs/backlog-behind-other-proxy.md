@@ -1,9 +1,9 @@
 # Behind a proxy with large buffers, an abandoned backlog can undo later writes
 
 - ID: 0.3/other-proxy-backlog
-- State: open
+- State: partly fixed
 - Found by: an independent model tester, who reviewed the tests of [the abandoned backlog](abandoned-backlog.md)
-- Test: expected to fail: `known_bug_contended_backlog_behind_a_proxy_replaces_no_later_write` and `known_bug_backlog_behind_a_proxy_on_the_direct_port_replaces_no_write` in `crates/tierkv-server/tests/server/abandoned_backlogs.rs`
+- Test: `fast_contended_backlog_behind_a_proxy_undoes_no_delete`; expected to fail: `known_bug_contended_backlog_behind_a_proxy_replaces_no_later_write` and `known_bug_backlog_behind_a_proxy_on_the_direct_port_replaces_no_write` in `crates/tierkv-server/tests/server/abandoned_backlogs.rs`
 
 ## Symptom
 
@@ -12,8 +12,10 @@ On the direct port, which the shipped balancer does not serve, an overwrite is n
 
 ## Cause
 
-A hold reads 4 MiB only while less than an eighth of the client buffers is used, and otherwise 512 KiB. On the direct port it then reads nothing, and only a delete causes a hold.
+A hold reads 4 MiB only while memory is spare, and otherwise 512 KiB. On the direct port it then reads nothing, and only a delete causes a hold.
 
 ## Fix
+
+Memory used to be spare below an eighth of the client buffers, which the started commands of one held backfill exceed by themselves. Those no longer count, because each hold releases them. So a single backlog that runs 4 MiB between two holds stays protected. A slower one, or one of several, does not.
 
 The first version always read 4 MiB behind a delete, and held behind overwrites on every port. That [failed healthy backfills](contended-backlog-is-slow-or-refused.md) within seconds. Use the shipped balancer, or limit the buffers of another as it does.

@@ -1,9 +1,9 @@
 # Concurrent pipelines of the same keys expire on a busy node
 
 - ID: 0.3/gate-check-1
-- State: partly fixed; a side effect of the fix of [contended backlogs](contended-backlog-is-slow-or-refused.md)
+- State: fixed; it was a side effect of the fix of [contended backlogs](contended-backlog-is-slow-or-refused.md)
 - Found by: an independent model tester of the fixes
-- Test: none that is dependable, because it needs a node that lacks CPU time
+- Test: `closed_window_renews_the_timeout_during_a_check` and `check_of_a_drained_backlog_renews_the_timeout_unless_it_finds_a_close` in `crates/tierkv-server/src/connection/arrivals_tests.rs`; `check_reads_a_full_receive_buffer_within_a_reservation` in `backlog_check.rs` beside it
 
 ## Symptom
 
@@ -17,7 +17,15 @@ A trace showed holds of 3 s. The socket held the whole rest of the pipeline, and
 
 A read grows with the time since the previous one, such writes are resent every 200 ms, and acknowledged output renews the deadline during checks.
 
-With a test build, and all processes on four cores, three and four clients then passed in 3 of 3 runs, and five clients in 1 of 2. That failure is not traced.
+Five to seven clients then still failed in 4 of 4 runs. A trace showed three further causes:
+
+| Cause | Fix |
+|---|---|
+| A client that is still sending reads no replies, so no acknowledgement renewed its deadline during a long check | Its closed window renews it, and the probe bytes are kept, also while the check reads |
+| The kernel held over 30 MB, and opened its window only after most was read. The check read 16 MB/s, and copied its buffer for each MiB | The reads and the buffer grow by a quarter |
+| Once the checks had read the whole pipeline, further ones renewed no deadline | They do, unless they find a close |
+
+With a test build and all processes on four busy cores, 5 of 5 runs of six or seven clients then passed. A node [with far less CPU time](writes-fail-without-cpu-time.md) still fails pipelines, also of different keys.
 
 ## Cost
 

@@ -1,7 +1,7 @@
 # A rate limit refuses commands that would wait over 4.5 s
 
 - ID: 0.3/rate-limit-refusal
-- State: open; a cost of the fix of [the rate limit's delays](rate-limit-delays-replies.md)
+- State: no fix exists; a cost of the fix of [the rate limit's delays](rate-limit-delays-replies.md)
 - Found by: an independent model tester, who reviewed the tests of that fix
 - Test: expected to fail: `known_bug_connections_wait_for_the_rate_limit_beyond_a_client_timeout` in `crates/tierkv-server/tests/server/rate_limits.rs`
 
@@ -15,4 +15,5 @@ The bound is 1.5 times `write_timeout`, so that a reply precedes the recommended
 
 ## Fix
 
-None is built. With a longer wait, a write either starts after that timeout, and can undo a later delete, or starts before it, and applies twice when its client resends it. A larger `write_timeout` raises the bound.
+None exists, because a node does not know its client's timeout. Of 20 connections that each send a command under a limit of one a second, the sixth can get its result only after 5 s. The node either refuses it earlier, or lets a client with the recommended timeout give up, and resend a write that may have applied.
+`command_whose_reply_would_miss_a_client_timeout_is_refused_without_an_effect` requires the refusal, and the expected failure requires the wait. A larger `write_timeout` raises the bound.

@@ -3,7 +3,7 @@
 - ID: K18
 - State: open
 - Found by: the tier benchmark, and an independent model tester
-- Test: `test_backfill_is_slowed_on_a_node_that_lacks_cpu_time` in `tests/clients/test_overload.py` (expected to fail)
+- Test: the expected failure `known_bug_backfill_is_slowed_on_a_node_that_lacks_cpu_time` in `crates/tierkv-server/tests/server/flow_control.rs`, on simulated time; on a real process, `test_backfill_is_slowed_on_a_node_that_lacks_cpu_time` in `tests/clients/test_overload.py` (expected to fail)
 
 ## Symptom
 

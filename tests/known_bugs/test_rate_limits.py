@@ -74,9 +74,7 @@ def test_limited_pipeline_succeeds_while_another_node_stops(
     check_promise(not errors, f"{len(errors)} writes got: {set(errors)}")
 
 
-def test_reads_of_large_values_keep_to_the_rate(
-    deployment: Deployment, has_trigger: bool
-) -> None:
+def test_reads_of_large_values_keep_to_the_rate(deployment: Deployment, has_trigger: bool) -> None:
     deployment.write_users("max_commands_per_second = 5")
     admin = deployment.create_cluster(namespace_count=1)
     admin.run_checked(("SET", "key", "x" * (1_000_000 if has_trigger else 10)))

@@ -1,6 +1,8 @@
 //! The buffers that one worker's connections and sockets are not using. Each holds a buffer only while
 //! that has content, and takes the one that was released last, which is still in the CPU cache.
 
+use std::collections::VecDeque;
+
 use parking_lot::Mutex;
 
 /// Each size class has twice the capacity of the previous one.
@@ -25,6 +27,15 @@ pub(crate) struct BufferPool {
 fn find_class(capacity: usize) -> Option<usize> {
     let class = (capacity / MIN_CLASS_BYTES).checked_ilog2()? as usize;
     (class < CLASS_COUNT).then_some(class)
+}
+
+/// Frees most of the capacity of `queue` if it uses less than a quarter. The margin keeps the copies amortized.
+#[inline]
+pub(crate) fn shrink_sparse_queue<T>(queue: &mut VecDeque<T>) {
+    const MIN_CAPACITY: usize = 64;
+    if queue.capacity() > MIN_CAPACITY && queue.len() < queue.capacity() / 4 {
+        queue.shrink_to(MIN_CAPACITY.max(2 * queue.len()));
+    }
 }
 
 impl BufferPool {

@@ -108,3 +108,45 @@ fn request_after_a_short_idle_time_may_be_a_retransmission_after_loss_and_a_clos
         );
     }
 }
+
+/// Reads a full window at 100 ms, and probes at 2 s. The client has acknowledged no output.
+fn probe_backlog(
+    peer_state: PeerState,
+    is_window_closed: bool,
+) -> (ArrivalTracker, Arrival, impl Fn(u64) -> Instant) {
+    let (mut tracker, get_time) = create_tracker();
+    let arrival = read_request(&mut tracker, WINDOW_BYTES, get_time(100));
+    let path = PathState { is_window_closed, ..PathState::default() };
+    let socket_state = SocketState { peer_state, last_data_time: get_time(100), path };
+    tracker.record_probe(Some(socket_state), get_time(2000));
+    (tracker, arrival, get_time)
+}
+
+#[test]
+fn closed_window_renews_the_timeout_during_a_check() {
+    for (peer_state, is_window_closed, expected_ms) in [
+        (PeerState::Open, true, 2000),
+        (PeerState::Open, false, 100),
+        (PeerState::Reset, true, 100),
+    ] {
+        let (mut tracker, arrival, get_time) = probe_backlog(peer_state, is_window_closed);
+        tracker.record_contention();
+        assert_eq!(tracker.refresh_arrival(arrival).time, get_time(expected_ms));
+    }
+}
+
+#[test]
+fn check_of_a_drained_backlog_renews_the_timeout_unless_it_finds_a_close() {
+    for (peer_state, expected_ms) in [(PeerState::Open, 2000), (PeerState::Closed, 100)] {
+        let (mut tracker, arrival, get_time) = probe_backlog(peer_state, false);
+        let deadlines = CheckDeadlines { partial_request: get_time(1100), write: get_time(3100) };
+        assert!(tracker.try_finish_close_check(
+            InputEnd::Complete,
+            deadlines,
+            get_time(2000),
+            None
+        ));
+        tracker.renew_drained_backlog();
+        assert_eq!(tracker.refresh_arrival(arrival).time, get_time(expected_ms));
+    }
+}

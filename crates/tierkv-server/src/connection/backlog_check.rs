@@ -14,7 +14,8 @@ pub(super) const SEND_BUFFER_BYTES: u64 = 4 << 20;
 const BALANCER_BYTES: u64 = 512 << 10;
 /// The largest default buffers of two sockets.
 const SOCKET_PAIR_BYTES: u64 = 10 << 20;
-/// The kernel opens its window only in large steps. So this much more is read after each interval without input.
+/// The kernel opens its window only in large steps. So after each interval without input, the connection reads
+/// this much more, or a quarter of what it has read since the last input.
 const READ_STEP_BYTES: u64 = 128 << 10;
 const READ_STEP_INTERVAL: Duration = Duration::from_millis(8);
 /// A hold starts once no further write has requested it for this long.
@@ -71,6 +72,8 @@ struct ReadTarget {
     /// When input last arrived, or `end_offset` last advanced.
     step_time: Instant,
     received_bytes: u64,
+    /// The read offset when input last arrived.
+    arrival_offset: u64,
 }
 
 pub(super) struct BacklogCheck {
@@ -163,11 +166,12 @@ impl BacklogCheck {
             end_offset: state.read_offset + required_bytes,
             step_time: now,
             received_bytes: state.received_bytes,
+            arrival_offset: state.read_offset,
         });
         if std::mem::replace(&mut target.received_bytes, state.received_bytes)
             < state.received_bytes
         {
-            target.step_time = now;
+            (target.step_time, target.arrival_offset) = (now, state.read_offset);
         }
         let end_bytes =
             target.start_bytes + if is_preferred { preferred_bytes } else { required_bytes };
@@ -176,7 +180,9 @@ impl BacklogCheck {
         {
             // A busy thread polls less often, and the socket may hold the whole rest of the pipeline.
             let step_count = (now - target.step_time).div_duration_f32(READ_STEP_INTERVAL) as u64;
-            let step_bytes = (READ_STEP_BYTES * step_count.max(1)).min(SEND_BUFFER_BYTES);
+            let step_bytes = (READ_STEP_BYTES * step_count.max(1))
+                .max((state.read_offset - target.arrival_offset) / 4)
+                .min(SEND_BUFFER_BYTES);
             (target.end_offset, target.step_time) = (state.read_offset + step_bytes, now);
         }
         state.received_bytes >= end_bytes
@@ -208,5 +214,33 @@ impl BacklogCheck {
             return Some(Evidence::Client);
         }
         self.find_memory_timeout(state, now).filter(|_| !state.has_unacknowledged_output)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The kernel's window stays closed until all of it has been read.
+    #[test]
+    fn check_reads_a_full_receive_buffer_within_a_reservation() {
+        const BUFFER_BYTES: u64 = 32 << 20;
+        let start_time = Instant::now();
+        let mut check = BacklogCheck::new(start_time, Duration::from_millis(250));
+        let mut state = BacklogState {
+            read_offset: 0,
+            received_bytes: BUFFER_BYTES,
+            has_spare_memory: false,
+            is_input_blocked: false,
+            proven_open_time: start_time - Duration::from_secs(1),
+            has_unacknowledged_output: false,
+            is_close_immediate: false,
+        };
+        for poll_index in 0..75 {
+            let now = start_time + poll_index * Duration::from_millis(10);
+            assert_eq!(check.advance_stages(None, state, now, || {}), None);
+            state.read_offset += check.get_unread_bytes(state.read_offset) as u64;
+        }
+        assert!(state.read_offset >= BUFFER_BYTES, "{}", state.read_offset);
     }
 }

@@ -192,8 +192,8 @@ impl Input {
         }
         // Moving a bounded multiple of the bytes that it frees keeps the total cost linear.
         let is_compactable = 3 * self.start >= self.get_length();
-        let new_capacity =
-            capacity + if is_growth_slow { capacity.min(SLOW_GROWTH_BYTES) } else { capacity };
+        let slow_growth_bytes = capacity.min(SLOW_GROWTH_BYTES).max(capacity / 4);
+        let new_capacity = capacity + if is_growth_slow { slow_growth_bytes } else { capacity };
         let is_growing = (is_small || !is_compactable) && may_grow(capacity, new_capacity);
         if is_compactable || (!is_growing && self.start >= capacity / 8) {
             self.buffer.drain(..self.start);
@@ -494,7 +494,7 @@ impl Input {
         needs_reply
     }
 
-    fn shrink_if_consumed(&mut self) {
+    pub fn shrink_if_consumed(&mut self) {
         if self.buffer.capacity() > STREAMING_CAPACITY && self.get_length() < STREAMING_CAPACITY / 2
         {
             self.buffer.drain(..std::mem::take(&mut self.start));

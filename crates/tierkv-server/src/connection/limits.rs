@@ -43,7 +43,7 @@ impl Limits {
     #[cold]
     pub fn widen_for_holds(self, server: &Server, reserved_bytes: usize) -> Self {
         let memory = &server.client_memory;
-        if server.is_client_memory_exhausted() {
+        if memory.get_used_bytes() > memory.get_limit_bytes() / 4 * 3 {
             return self;
         }
         let other_bytes = memory.get_used_bytes().saturating_sub(reserved_bytes);

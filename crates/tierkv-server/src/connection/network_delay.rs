@@ -129,6 +129,10 @@ impl NetworkDelay {
         self.proven_open_time
     }
 
+    pub fn get_probe_time(&self) -> Instant {
+        self.probe_time
+    }
+
     pub fn get_read_time(&self) -> Instant {
         self.read_time
     }

@@ -11,6 +11,8 @@ use hashbrown::hash_map::Entry;
 use tierkv_format::Position;
 use tierkv_format::key::{get_position_slot, get_slot_positions};
 
+use crate::buffer_pool::shrink_sparse_queue;
+
 /// Returns the position that stands for every key of `slot`, any of which a Lua script may use.
 #[inline]
 pub(crate) fn get_slot_marker(slot: u16) -> Position {
@@ -87,6 +89,11 @@ pub(crate) struct PendingWrites {
 }
 
 impl PendingWrites {
+    pub fn shrink_if_sparse(&mut self) {
+        shrink_sparse_queue(&mut self.keys);
+        shrink_sparse_queue(&mut self.writes);
+    }
+
     pub fn is_empty(&self) -> bool {
         self.keys.is_empty()
     }

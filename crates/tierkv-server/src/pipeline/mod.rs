@@ -39,6 +39,7 @@ pub(crate) use self::hedges::ReadGroup;
 pub(crate) use self::order::{Check, Destination, Environment};
 pub(crate) use self::outcome::{Outcome, Refusal};
 pub(crate) use self::storage::SpareStorage;
+use crate::buffer_pool::shrink_sparse_queue;
 use crate::failure::Failure;
 
 /// With more waiting commands, a write to a reserved slot is sent again only after [`RESERVATION_BACKOFF`].
@@ -181,11 +182,13 @@ impl<T> Pipeline<T> {
         self.commands.capacity() * Self::COMMAND_BYTES
     }
 
-    /// Frees the memory of an empty pipeline, if it has at least `capacity` bytes.
+    /// Frees the memory of an empty pipeline, if it has at least `capacity` bytes. With 0, a nearly empty one shrinks too.
     pub fn shrink_to(&mut self, capacity: usize) {
         if self.is_empty() && self.get_size_bytes() >= capacity {
             (self.commands, self.slots, self.streams, self.batches) = Default::default();
             self.failures = VecDeque::new();
+        } else if capacity == 0 {
+            shrink_sparse_queue(&mut self.commands);
         }
     }
 

@@ -299,7 +299,7 @@ async fn check_idle_backfill(buffer_sizes: &[usize]) {
         let mut client = node.connect();
         client.call("PING").await;
         sleep(Duration::from_secs(10)).await;
-        let writes = Vec::from_iter((0..20_000).map(|index| format!("SET other{index} 1")));
+        let writes = Vec::from_iter((0..70_000).map(|index| format!("SET other{index} 1")));
         node.connect().run_pipeline(&writes).await;
         let writes = Vec::from_iter((0..10_000).map(|index| create_write(&index.to_string())));
         let replies = client.run_pipeline(&writes).await;
@@ -392,30 +392,64 @@ async fn check_refused_writes(client_buffer_bytes: usize, owner_port: Port, expe
 }
 
 /// Like ioredis, the client closes only its sending half, behind 2 MB in its socket, and keeps reading.
-#[tokio::test(start_paused = true)]
-async fn half_closed_backlog_replaces_no_later_write() {
-    let [node] = Deployment::default().start_nodes().await;
+/// Returns the length of its key after a later write.
+async fn half_close_backlog(library: &str, client_buffer_bytes: usize) -> String {
+    let server_config = ServerConfig { client_buffer_bytes, ..ServerConfig::default() };
+    let [node] = Deployment { server_config, ..Deployment::default() }.start_nodes().await;
     let mut commands = vec![[create_write("other"), "WAIT 1 0".into()]; 500].concat();
     commands[100] = create_write("key");
+    let (stream, server_stream) = tokio::io::duplex(SOCKET_BYTES);
+    node.serve_stream(Port::Proxy, server_stream);
+    let (mut reader, mut writer) = tokio::io::split(stream);
+    let name = [format!("CLIENT SETINFO LIB-NAME {library}")];
+    writer.write_all(&encode_commands(&name)).await.unwrap();
+    reader.read_exact(&mut [0; 5]).await.unwrap();
+    let send_commands = async {
+        writer.write_all(&encode_commands(&commands)).await.unwrap();
+        writer.shutdown().await.unwrap();
+    };
+    let write_later = async {
+        sleep(Duration::from_millis(50)).await;
+        assert_eq!(node.connect().call("SET key new").await, "+OK");
+    };
+    let receive_replies = async { reader.read_to_end(&mut Vec::new()).await.unwrap() };
+    tokio::join!(send_commands, write_later, receive_replies);
+    node.connect().call("STRLEN key").await
+}
+
+#[tokio::test(start_paused = true)]
+async fn half_closed_backlog_replaces_no_later_write() {
+    let client_buffer_bytes = ServerConfig::default().client_buffer_bytes;
     for (library, expected) in [("ioredis", ":3"), ("other", ":4000")] {
-        let (stream, server_stream) = tokio::io::duplex(SOCKET_BYTES);
-        node.serve_stream(Port::Proxy, server_stream);
-        let (mut reader, mut writer) = tokio::io::split(stream);
-        let name = [format!("CLIENT SETINFO LIB-NAME {library}")];
-        writer.write_all(&encode_commands(&name)).await.unwrap();
-        reader.read_exact(&mut [0; 5]).await.unwrap();
-        let send_commands = async {
-            writer.write_all(&encode_commands(&commands)).await.unwrap();
-            writer.shutdown().await.unwrap();
-        };
-        let write_later = async {
-            sleep(Duration::from_millis(50)).await;
-            assert_eq!(node.connect().call("SET key new").await, "+OK");
-        };
-        let receive_replies = async { reader.read_to_end(&mut Vec::new()).await.unwrap() };
-        tokio::join!(send_commands, write_later, receive_replies);
-        assert_eq!(node.connect().call("STRLEN key").await, expected, "{library}");
+        assert_eq!(half_close_backlog(library, client_buffer_bytes).await, expected, "{library}");
     }
+}
+
+/// Known issue: journal/bugs/half-closed-backlog-replaces-later-write.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the abandoned backlog applied")]
+async fn known_bug_half_closed_backlog_replaces_no_later_write_with_small_client_buffers() {
+    assert_eq!(half_close_backlog("ioredis", 4 << 20).await, ":3", "the abandoned backlog applied");
+}
+
+/// Its started commands take an eighth of the client buffers.
+#[tokio::test(start_paused = true)]
+async fn fast_contended_backlog_behind_a_proxy_undoes_no_delete() {
+    let server_config = ServerConfig { client_buffer_bytes: 64 << 20, ..ServerConfig::default() };
+    let [node] = Deployment { server_config, ..Deployment::default() }.start_nodes().await;
+    let mut other = node.connect();
+    other.call("DEL 0").await;
+    let writes = Vec::from_iter((0..200).map(|index| create_write(&index.to_string())));
+    let stream = start_stream(&node, Port::Proxy, Path::Proxy, &writes);
+    for _ in 0..40 {
+        other.send(&["DEL 0"]).await;
+        sleep(Duration::from_millis(100)).await;
+    }
+    assert_eq!(stream.error_count.load(Ordering::Relaxed), 0);
+    stream.close.cancel();
+    node.connect().call("DEL 1").await;
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(node.connect().call("EXISTS 1").await, ":0");
 }
 
 /// The holds have filled the memory that they may use, and in the second case all client buffers.
@@ -502,4 +536,21 @@ async fn backlog_beside_overwrites_keeps_half_of_its_rate() {
     let (free_count, _) = run_contended_stream(false, 512 << 20, "SET unrelated 1").await;
     let (contended_count, _) = run_contended_stream(false, 512 << 20, "SET key 1").await;
     assert!(2 * contended_count > free_count, "the conflicts more than halved the rate");
+}
+
+/// Each backfill evicts the other ones' entries from the table of recent writes. No hold would have memory.
+#[tokio::test(start_paused = true)]
+async fn backfills_of_different_keys_need_no_hold() {
+    let mut deployment = Deployment::default();
+    deployment.engine_config.write_queue_bytes = 16 << 20;
+    deployment.server_config.client_buffer_bytes = 400 << 10;
+    let [node] = deployment.start_nodes().await;
+    let start_time = Instant::now();
+    let replies = futures::future::join_all((0..4).map(async |prefix| {
+        let writes = (0..3000).map(|row| format!("SET {prefix}:{row} {:01000}", 0));
+        node.connect_to_port(Port::Proxy).run_pipeline(&Vec::from_iter(writes)).await
+    }))
+    .await;
+    assert_eq!(replies.iter().flatten().find(|reply| *reply != "+OK"), None);
+    assert!(start_time.elapsed() > Duration::from_secs(4), "{:?}", start_time.elapsed());
 }

@@ -200,3 +200,47 @@ async fn idle_transactions_beyond_the_client_buffers_fail_at_exec() {
     assert_eq!(other.call("EXISTS 199").await, ":0");
     assert_eq!(clients[0].call("EXEC").await, "*[+OK]");
 }
+
+/// Sends a pipeline on each of `client_count` connections to a node that needs 30 ms for each pass over its
+/// tasks. Returns the first error.
+async fn run_backfill_without_cpu_time(client_count: usize) -> Option<String> {
+    let node = start_single_node(ServerConfig::default()).await;
+    let pipelines = join_all((0..client_count).map(|prefix| {
+        let writes = Vec::from_iter((0..1000).map(|row| format!("SET {prefix}:{row} {:01000}", 0)));
+        let mut client = node.connect_to_port(Port::Proxy);
+        tokio::spawn(async move { client.run_pipeline(&writes).await })
+    }));
+    tokio::spawn(async {
+        loop {
+            tokio::time::advance(Duration::from_millis(30)).await;
+        }
+    });
+    pipelines.await.into_iter().flat_map(Result::unwrap).find(|reply| reply != "+OK")
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_pipeline_succeeds_on_a_node_that_lacks_cpu_time() {
+    assert_eq!(run_backfill_without_cpu_time(1).await, None);
+}
+
+/// Known issue: journal/bugs/writes-fail-without-cpu-time.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "write_timeout")]
+async fn known_bug_backfill_is_slowed_on_a_node_that_lacks_cpu_time() {
+    assert_eq!(run_backfill_without_cpu_time(64).await, None);
+}
+
+/// A kernel wakes a blocked sender only after about 1 MB has left, which must precede a client timeout of 5 s.
+#[tokio::test(start_paused = true)]
+async fn backfills_that_have_filled_the_client_buffers_regain_their_share() {
+    let server_config = ServerConfig { client_buffer_bytes: 16 << 20, ..ServerConfig::default() };
+    let nodes: [_; 2] = Deployment { server_config, ..Deployment::default() }.start_nodes().await;
+    let start_time = Instant::now();
+    let replies = join_all((0..24).map(async |prefix| {
+        let writes = (0..10_000).map(|row| format!("SET {prefix}:{row} {:0100}", 0));
+        nodes[0].connect_to_port(Port::Proxy).run_pipeline(&Vec::from_iter(writes)).await
+    }))
+    .await;
+    assert_eq!(replies.iter().flatten().find(|reply| *reply != "+OK"), None);
+    assert!(start_time.elapsed() < Duration::from_secs(5), "{:?}", start_time.elapsed());
+}

@@ -291,6 +291,13 @@ async fn partitioned_entry_node_becomes_unready_and_closes_its_connections() {
     assert!(client.call(&command).await.starts_with("-UNAVAILABLE"));
     assert_eq!(client.receive_replies(1).await, [CLOSED]);
 
+    // After a reconnect, the client would send the rest of its transaction without `MULTI`.
+    let mut client = nodes[0].connect_to_port(Port::Proxy);
+    client.check_pipeline(&[(&command, "-UNAVAILABLE"), ("MULTI", "+OK")]).await;
+    sleep(Duration::from_millis(100)).await;
+    assert_eq!(client.call("DISCARD").await, "+OK");
+    assert_eq!(client.receive_replies(1).await, [CLOSED]);
+
     deployment.network.heal();
     sleep(Duration::from_secs(5)).await;
     assert!(is_ready(&nodes[0]).await);

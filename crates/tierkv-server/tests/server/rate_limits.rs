@@ -325,8 +325,8 @@ async fn write_beyond_the_debt_limit_undoes_no_later_write() {
     // The second case evicts the later writes from the table of recent writes. redis-py would have closed.
     for (library, unrelated_count, expected) in [
         ("GlidePy", 0, "*[$null $new $1]"),
-        ("other", 20_000, "*[$null $new $null]"),
-        ("redis-py", 20_000, "*[$1 $1 $1]"),
+        ("other", 70_000, "*[$null $new $null]"),
+        ("redis-py", 70_000, "*[$1 $1 $1]"),
     ] {
         for owner_index in 0..2 {
             let mut deployment = create_deployment();

@@ -6,7 +6,7 @@ use std::ops::Range;
 use slab::Slab;
 
 use super::OperationResult;
-use crate::buffer_pool::BufferPool;
+use crate::buffer_pool::{BufferPool, shrink_sparse_queue};
 use crate::connection::ReleaseCondition;
 use crate::connection::byte_queue::ByteQueue;
 use crate::connection::limits::REPLY_BYTES_PER_STEP;
@@ -112,6 +112,10 @@ impl Entries {
 
     pub fn shrink_list(&mut self) {
         self.entries.shrink_to_fit();
+    }
+
+    pub fn shrink_if_sparse(&mut self) {
+        shrink_sparse_queue(&mut self.entries);
     }
 
     /// Returns the buffer to which the next reply is appended.

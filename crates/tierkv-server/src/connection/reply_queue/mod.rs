@@ -154,11 +154,15 @@ impl ReplyQueue {
             + self.writes.get_size_bytes()
     }
 
-    /// Frees the memory of an empty queue above about `capacity` bytes.
+    /// Frees the memory of an empty queue above about `capacity` bytes. With 0, a nearly empty one shrinks too.
     pub fn shrink_to(&mut self, capacity: usize, pool: &BufferPool) {
         self.entries.release_buffer(pool);
         if self.row_loads.is_empty() && self.row_loads.get_size_bytes() > capacity {
             self.row_loads = RowLoads::default();
+        }
+        if capacity == 0 {
+            self.entries.shrink_if_sparse();
+            self.writes.shrink_if_sparse();
         }
         if self.is_empty() && self.entries.get_list_bytes() > capacity {
             self.entries.shrink_list();

@@ -123,12 +123,16 @@ impl<T: Transport> Connection<T> {
         for _ in 0..STEPS_PER_TURN {
             self.record_output_state();
             let mut has_progress = self.poll_input(context);
+            if has_progress && self.session.write_gate.needs_close_check() {
+                self.reader.record_postponed_check(&self.transport, &mut self.output);
+            }
             let is_check_postponed = self.session.write_gate.needs_close_check()
                 && (has_progress
                     || !self.reader.try_check_for_close(
                         &self.transport,
                         &mut self.session,
                         &mut self.output,
+                        self.reservation.get_byte_count(),
                     ));
             has_progress |= self.start_commands(context);
             has_progress |= self.session.write_gate.needs_close_check() && !is_check_postponed;
@@ -288,6 +292,7 @@ impl<T: Transport> Connection<T> {
         if reader.is_end_of_input() {
             return false;
         }
+        reader.shrink_after_check(session);
         let limits = if session.is_authenticated() { &DEFAULT_LIMITS } else { &RESTRICTED_LIMITS };
         if !reader.make_space(limits, &mut self.reservation, stall == Stall::Input) {
             if stall == Stall::Input {

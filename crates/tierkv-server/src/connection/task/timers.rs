@@ -190,6 +190,10 @@ impl<T: Transport> Connection<T> {
         }
     }
 
+    fn is_idle(&self) -> bool {
+        self.reader.get_length() == 0 && self.session.replies.is_empty()
+    }
+
     fn has_large_transaction(&self) -> bool {
         self.session.replies.is_empty() && self.session.has_large_transaction()
     }
@@ -344,7 +348,7 @@ impl<T: Transport> Connection<T> {
         }
         let write_timeout = self.session.worker.server.config.write_timeout.get();
         let deadline = *self.timers.close_deadline.get_or_insert(schedule.now + write_timeout);
-        let is_idle = self.reader.get_length() == 0 && self.session.replies.is_empty();
+        let is_idle = self.is_idle() && !self.session.is_in_transaction();
         let idle_time = self.runner.get_last_command_time() + CLOSE_PIPELINE_GAP;
         // A client repeats the applied writes of a pipeline that is interrupted. It reads no reply
         // until it has sent all of it.
@@ -383,7 +387,8 @@ impl<T: Transport> Connection<T> {
     /// Closes a connection to the endpoint of a partitioned node once its commands are answered, so that
     /// a load balancer can give the client another node.
     fn check_partition(&mut self) -> bool {
-        let is_idle = self.reader.get_length() == 0 && self.session.replies.is_empty();
+        // After a reconnect, a client would send the rest of its transaction without `MULTI` or its watch.
+        let is_idle = self.is_idle() && !self.session.has_transaction_state();
         if self.session.is_closing || !is_idle || !self.has_found_no_owner() {
             return false;
         }
@@ -432,7 +437,7 @@ impl<T: Transport> Connection<T> {
             *self.timers.drain_deadline.get_or_insert(schedule.now + server.config.drain_timeout);
         // After a reconnect, a client would send the rest of its transaction without `MULTI` or its watch.
         let has_transaction = self.session.has_transaction_state();
-        let is_idle = self.reader.get_length() == 0 && self.session.replies.is_empty();
+        let is_idle = self.is_idle();
         let idle_time = match schedule.check_deadline(deadline) {
             _ if self.timers.has_pipeline_write => CLOSE_PIPELINE_GAP,
             false => DRAIN_IDLE_TIME,
