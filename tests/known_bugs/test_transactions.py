@@ -157,9 +157,7 @@ def test_known_bug_committed_transaction_of_a_declared_client_is_not_reported_as
     check_promise("NOWATCH" not in result, f"the committed transaction ended with: {result}")
 
 
-def test_committed_transaction_is_no_lost_watch(
-    deployment: Deployment, has_trigger: bool
-) -> None:
+def test_committed_transaction_is_no_lost_watch(deployment: Deployment, has_trigger: bool) -> None:
     client = create_cluster_client(deployment, deployment.shard_ports[0], None)
     job = redis.RedisCluster(HOST, deployment.shard_ports[0])
     with closing(job), job.pipeline(transaction=True) as pipeline:
