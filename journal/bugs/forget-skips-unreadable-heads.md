@@ -19,4 +19,4 @@ The command refuses unless it has read every head (V6).
 
 ## Cost
 
-Beside a lost manifest, `node forget` needs `--exited`, also for a node that stopped cleanly (0.3/guard-check-3). No registration records that it was never lost, so the command cannot exempt such a node.
+Beside a lost manifest, `node forget` needs `--exited`, [also for a node that stopped cleanly](forget-refuses-beside-lost-manifest.md).

@@ -105,6 +105,9 @@ pub(crate) async fn register_process(
         if let Registration::Intact(member, details) = &mut successor {
             member.has_abandoned_cache |= has_unregistered_cache;
             details.has_unregistered_cache |= has_unregistered_cache;
+            if has_unregistered_cache && *registration == Registration::Missing {
+                details.mark_rebuilt();
+            }
         }
         successor
     };

@@ -117,9 +117,12 @@ impl Registration {
             // The lost record may have named another directory, or stood for those of other nodes.
             member.has_abandoned_cache = is_cache_tracked && *self != Self::Missing;
             details.has_unregistered_cache = member.has_abandoned_cache;
+            if *self != Self::Missing {
+                details.mark_rebuilt();
+            }
             return Self::Intact(member, details);
         };
-        member.joined_ms = old.joined_ms;
+        (member.joined_ms, details.is_rebuilt) = (old.joined_ms, old_details.is_rebuilt);
         member.generation = member.generation.max(old.generation + 1);
         details.former_location_hash = match old_details.location_hash {
             hash if hash == 0 || hash == details.location_hash => old_details.former_location_hash,

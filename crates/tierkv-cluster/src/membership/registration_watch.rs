@@ -184,9 +184,8 @@ async fn rewrite_registration(
             membership.start_restoration()?;
         }
         if let Registration::Intact(member, details) = &mut content {
-            // The lost record may have named a successor, which this flag would count as exited.
-            details.have_all_predecessors_exited &= !is_lost;
             if is_lost {
+                details.mark_rebuilt();
                 details.challenge = membership.node.env.next_u64().max(1);
             }
             change(member);

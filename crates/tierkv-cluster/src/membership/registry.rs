@@ -178,8 +178,11 @@ pub(super) async fn update_stored_registration(
         }
         replaced_content = current;
         if let Registration::Intact(_, details) = &mut replaced_content {
-            // Later damage may be that of a successor's record, which this flag would count as exited (V7).
-            details.have_all_predecessors_exited = false;
+            // Later damage may be that of a successor's record. Only a peer or tool checks the heads for that (V7).
+            match is_other_writer {
+                true => details.have_all_predecessors_exited = false,
+                false => details.mark_rebuilt(),
+            }
         }
         uploads.push(content);
     }

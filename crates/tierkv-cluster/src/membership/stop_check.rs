@@ -10,11 +10,12 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use tierkv_format::{ClusterRecord, Manifest, NamedProcess};
 use tierkv_runtime::Env;
+use tierkv_runtime::instrument::is_bug_planted;
 use tierkv_store::Store;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::exit_wait::{is_omitted, list_named_processes};
-use super::lost_registry::collect_from_heads;
+use super::lost_registry::{collect_from_heads, map_heads};
 use super::member::{Member, NodeState};
 use super::registration::Registration;
 use super::registration_lease::READ_VALIDITY;
@@ -36,7 +37,10 @@ pub async fn ensure_no_node_runs(
     network: &dyn Network,
 ) -> Result<(), ClusterError> {
     // A process registers before a head names it, so the listings must follow.
-    let named_processes = list_serving_processes(store, cluster_record).await?;
+    let heads = map_heads(store, cluster_record, list_unreleased_processes).await?;
+    let has_unusable_head =
+        heads.contains(&None) && !is_bug_planted("stop_check_skips_unusable_head");
+    let named_processes = Vec::from_iter(heads.into_iter().flatten().flatten());
     let mut checked =
         ensure_nodes_stopped(env, store, cluster_record, network, list_node_ids(store).await?)
             .await?;
@@ -50,6 +54,7 @@ pub async fn ensure_no_node_runs(
     checked.retain(|_, registration| {
         !have_all_processes_exited(network, registration)
             || named_processes.iter().any(|process| is_omitted(registration, process))
+            || (has_unusable_head && is_rebuilt(registration))
     });
     match checked.is_empty() {
         true => Ok(()),
@@ -62,11 +67,16 @@ pub(super) async fn list_serving_processes(
     store: &Store,
     cluster_record: &ClusterRecord,
 ) -> Result<Vec<NamedProcess>, ClusterError> {
-    let list_processes = |manifest: &Manifest| match manifest.is_released {
-        true => Vec::new(),
-        false => list_named_processes(manifest),
-    };
-    collect_from_heads(store, cluster_record, list_processes).await
+    collect_from_heads(store, cluster_record, list_unreleased_processes).await
+}
+
+fn list_unreleased_processes(manifest: &Manifest) -> Vec<NamedProcess> {
+    if manifest.is_released { Vec::new() } else { list_named_processes(manifest) }
+}
+
+fn is_rebuilt(registration: &Registration) -> bool {
+    matches!(registration, Registration::Intact(member, details)
+        if member.state != NodeState::Forgotten && details.is_rebuilt)
 }
 
 fn have_all_processes_exited(network: &dyn Network, registration: &Registration) -> bool {

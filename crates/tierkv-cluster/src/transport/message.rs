@@ -457,15 +457,25 @@ pub(crate) struct RegistrationDetails {
     /// The process's [`SyncRequest::service_start_ms`] when it last wrote its registration again.
     #[prost(uint64, optional, tag = "13")]
     pub service_start_ms: Option<u64>,
+    /// This record descends from one that replaced a damaged or lost object, so it may omit a running process.
+    #[prost(bool, tag = "14")]
+    pub is_rebuilt: bool,
 }
 
 impl RegistrationDetails {
+    /// The lost object may have named further processes (V7).
+    pub fn mark_rebuilt(&mut self) {
+        self.have_all_predecessors_exited = false;
+        // Both fields need the feature `BucketHistory`.
+        self.is_rebuilt = self.location_hash != 0;
+    }
+
     pub fn may_predecessor_run(&self) -> bool {
         self.predecessors.iter().any(|process| !process.has_exited)
     }
 
     pub fn mark_predecessors_exited(&mut self) {
-        self.have_all_predecessors_exited = true;
+        (self.have_all_predecessors_exited, self.is_rebuilt) = (true, false);
         self.predecessors.iter_mut().for_each(|process| process.has_exited = true);
     }
 

@@ -284,6 +284,39 @@ async fn forget_refuses_while_a_head_is_unreadable() {
     .await;
 }
 
+/// Returns a stopped node whose manifests are lost. With `has_omitted_process`, its former machine still runs.
+async fn stop_beside_lost_heads(has_omitted_process: bool) -> TestCluster {
+    let (cluster, _) = start_with_short_limit(1).await;
+    if has_omitted_process {
+        omit_running_process(&cluster).await;
+        cluster.start_node(0).await;
+    }
+    cluster.shut_down_node(0).await;
+    cluster.backend.set_faults([FaultRule::new(Fault::NotFound).with_key("/manifest/")]);
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn stop_check_refuses_a_rebuilt_registration_while_a_head_is_unreadable() {
+    stop_beside_lost_heads(false).await.ensure_no_node_runs().await.unwrap();
+    let cluster = stop_beside_lost_heads(true).await;
+    let result = cluster.ensure_no_node_runs().await;
+    assert!(matches!(result, Err(ClusterError::NodesMayRun(_))), "{result:?}");
+    cluster.forget_all_processes(0).await;
+    cluster.ensure_no_node_runs().await.unwrap();
+    if cfg!(debug_assertions) {
+        plant_bug(Some("stop_check_skips_unusable_head"));
+        stop_beside_lost_heads(true).await.ensure_no_node_runs().await.unwrap();
+    }
+}
+
+/// Known issue: journal/bugs/forget-refuses-beside-lost-manifest.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a manifest that may name it is missing or corrupt")]
+async fn known_bug_forget_accepts_a_cleanly_stopped_node_while_a_head_is_unreadable() {
+    stop_beside_lost_heads(false).await.forget_with_policy(0, WAIT).await.unwrap();
+}
+
 #[tokio::test(start_paused = true)]
 async fn forget_refuses_an_omitted_process_that_only_a_term_names() {
     check_refusal("forget_omits_term", async || {
