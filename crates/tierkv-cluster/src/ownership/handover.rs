@@ -12,8 +12,10 @@ use tierkv_format::NamespaceId;
 use tierkv_runtime::instrument::record_probe;
 use tierkv_runtime::{Task, TaskClass};
 use tierkv_store::Method;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use super::move_limiter::MovePermit;
 use super::owned::OwnedNamespace;
 use super::routing::{Destination, LocalState};
 use super::state::Ownership;
@@ -50,6 +52,7 @@ const UPLOAD_PROBE_RETRY_DELAY: Duration = Duration::from_secs(1);
 const SWAP_PAUSE: Duration = Duration::from_secs(24 * 60 * 60);
 const READ_ONLY_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const HANDOVER_ATTEMPTS: Attempts = Attempts::new(120, 250);
+const MAX_HANDOVER_REQUEST_COUNT: usize = 120;
 const OWNER_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// After this long a namespace is released with batches in its stream, which the node then replaces.
 const RELEASE_FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
@@ -71,81 +74,98 @@ pub(super) async fn request_handover(
     cache: &mut ForeignCache,
 ) -> bool {
     ownership.routes.set_local(namespace, LocalState::Idle);
-    let get_owner = || {
-        ownership
-            .membership
-            .get_member(owner.key)
-            .filter(|latest| latest.process_id == owner.process_id)
-    };
     let is_obsolete = || {
         !ownership.placement.is_target(namespace)
-            || !get_owner().is_some_and(|owner| owner.is_live())
+            || !find_latest_record(ownership, owner).is_some_and(|owner| owner.is_live())
     };
-    let is_evacuation = || get_owner().is_some_and(|owner| owner.state != NodeState::Active);
-    let wait_for_rebalance = async {
+    let has_lost_store = || {
+        find_latest_record(ownership, owner)
+            .is_some_and(|owner| owner.state == NodeState::StoreUnreachable)
+    };
+    let first_request = Notify::new();
+    let send_requests = async {
+        for _ in 0..MAX_HANDOVER_REQUEST_COUNT {
+            // An owner without the store commits nothing, so this is a failover and waits for nothing.
+            let _permit = tokio::select! {
+                biased;
+                _ = ownership.placement.wait_for_layout(|_| has_lost_store()) => None,
+                permit = prepare_move(ownership, namespace, owner, cache) => Some(permit),
+                // A move can be delayed for hours. An owner that stops serving in that time, and is no longer
+                // the target, does not claim the namespace again.
+                () = wait_until_owner_is_idle(ownership, namespace, owner, OWNER_POLL_INTERVAL) => return true,
+            };
+            // Otherwise clients must keep sending their reads to the owner.
+            if has_lost_store() {
+                ownership.routes.set_local(namespace, LocalState::Acquiring);
+            }
+            first_request.notify_one();
+            let body = Body::Handover(namespace.into());
+            if let Some(outcome) =
+                ownership.transport.get_outcome(owner, body, HANDOVER_ATTEMPTS).await
+            {
+                return outcome;
+            }
+        }
+        false
+    };
+    // A request that has timed out here may still be queued at the owner, and start the move at any time.
+    let wait_for_stopped_writes = async {
+        first_request.notified().await;
+        let has_stopped_writes =
+            |report: NamespaceReport| !report.is_serving || report.is_read_only;
+        poll_owner(ownership, namespace, owner, READ_ONLY_POLL_INTERVAL, has_stopped_writes).await;
+    };
+    tokio::select! {
+        biased;
+        _ = ownership.placement.wait_for_layout(|_| is_obsolete()) => false,
+        outcome = send_requests => outcome,
+        () = wait_for_stopped_writes => true,
+    }
+}
+
+/// Returns `None` if another process has replaced that of `owner`.
+fn find_latest_record(ownership: &Ownership, owner: &Member) -> Option<Arc<Member>> {
+    let latest = ownership.membership.get_member(owner.key);
+    latest.filter(|latest| latest.process_id == owner.process_id)
+}
+
+/// Returns once the move is due, and its hot rows are loaded.
+async fn prepare_move(
+    ownership: &Ownership,
+    namespace: NamespaceId,
+    owner: &Member,
+    cache: &mut ForeignCache,
+) -> MovePermit {
+    let get_state = || find_latest_record(ownership, owner).map(|owner| owner.state);
+    let is_evacuation = || get_state().is_some_and(|state| state != NodeState::Active);
+    let prepare_rebalance = async {
         let earliest_move_time = ownership.membership.get_earliest_move_time();
         if let Some(earliest_move_time) = earliest_move_time {
             sleep_until(earliest_move_time).await;
         }
         ownership.placement.wait_for_stable_layout(REBALANCE_SETTLE_TIME).await;
-    };
-    let has_lost_store =
-        || get_owner().is_some_and(|owner| owner.state == NodeState::StoreUnreachable);
-    let prepare_move = async {
-        let prepare_rebalance = async {
-            wait_for_rebalance.await;
-            let postponement_end = Instant::now() + MAX_THROTTLING_POSTPONEMENT;
-            let _permit = ownership.incoming_warm_ups.acquire(get_move_limit(ownership)).await;
-            wait_until_unthrottled(ownership, postponement_end).await;
-            wait_for_coverage(ownership, namespace, cache).await;
-            wait_until_unthrottled(ownership, postponement_end).await;
-        };
-        tokio::select! {
-            biased;
-            _ = ownership.placement.wait_for_layout(|_| is_evacuation()) => {
-                ownership.placement.wait_for_stable_layout(EVACUATION_SETTLE_TIME).await;
-            }
-            () = prepare_rebalance => {}
-        }
-        let permit = ownership.incoming_moves.acquire(get_move_limit(ownership)).await;
-        if is_evacuation() {
-            let warm_up_timeout = match get_owner().map(|owner| owner.state) {
-                Some(NodeState::Slow) => SLOW_OWNER_WARM_UP_TIMEOUT,
-                _ => EVACUATION_WARM_UP_TIMEOUT,
-            };
-            let _ = timeout(warm_up_timeout, wait_for_coverage(ownership, namespace, cache)).await;
-        }
-        permit
-    };
-    let request = async {
-        // An owner without the store commits nothing, so this is a failover and waits for nothing.
-        let _permit = tokio::select! {
-            biased;
-            _ = ownership.placement.wait_for_layout(|_| has_lost_store()) => None,
-            permit = prepare_move => Some(permit),
-            // A move can be delayed for hours. An owner that stops serving in that time, and is no longer
-            // the target, does not claim the namespace again.
-            () = wait_until_owner_is_idle(ownership, namespace, owner, OWNER_POLL_INTERVAL) => return Some(true),
-        };
-        // Otherwise clients must keep sending their reads to the owner.
-        if has_lost_store() {
-            ownership.routes.set_local(namespace, LocalState::Acquiring);
-        }
-        let body = Body::Handover(namespace.into());
-        // An earlier request that has timed out here may still be queued at the owner, and start the move.
-        let has_stopped_writes =
-            |report: NamespaceReport| !report.is_serving || report.is_read_only;
-        tokio::select! {
-            biased;
-            outcome = ownership.transport.get_outcome(owner, body, HANDOVER_ATTEMPTS) => outcome,
-            () = poll_owner(ownership, namespace, owner, READ_ONLY_POLL_INTERVAL, has_stopped_writes) => Some(true),
-        }
+        let postponement_end = Instant::now() + MAX_THROTTLING_POSTPONEMENT;
+        let _permit = ownership.incoming_warm_ups.acquire(get_move_limit(ownership)).await;
+        wait_until_unthrottled(ownership, postponement_end).await;
+        wait_for_coverage(ownership, namespace, cache).await;
+        wait_until_unthrottled(ownership, postponement_end).await;
     };
     tokio::select! {
         biased;
-        _ = ownership.placement.wait_for_layout(|_| is_obsolete()) => false,
-        outcome = request => outcome == Some(true),
+        _ = ownership.placement.wait_for_layout(|_| is_evacuation()) => {
+            ownership.placement.wait_for_stable_layout(EVACUATION_SETTLE_TIME).await;
+        }
+        () = prepare_rebalance => {}
     }
+    let permit = ownership.incoming_moves.acquire(get_move_limit(ownership)).await;
+    if is_evacuation() {
+        let warm_up_timeout = match get_state() {
+            Some(NodeState::Slow) => SLOW_OWNER_WARM_UP_TIMEOUT,
+            _ => EVACUATION_WARM_UP_TIMEOUT,
+        };
+        let _ = timeout(warm_up_timeout, wait_for_coverage(ownership, namespace, cache)).await;
+    }
+    permit
 }
 
 async fn wait_until_unthrottled(ownership: &Ownership, deadline: Instant) {
