@@ -21,15 +21,24 @@ const ECHO_BYTES: usize = 32 << 10;
 pub(crate) async fn probe_peer(worker: Weak<Worker>, peer: LinkPeer) -> bool {
     let Some(worker) = worker.upgrade() else { return false };
     let waker = LinkWaker::new(worker.links.lock().get_driver_queue());
-    let (link, mailbox) = (Arc::new(Link::new(&worker, peer, waker)), Arc::<Mailbox>::default());
-    let exchange_echo = async {
+    let link = Arc::new(Link::new(&worker, peer, waker));
+    let probe = async {
         OutboundEnd::new(worker.server.clone(), link.clone(), peer)
             .establish_link(LinkPath::Direct)
             .await;
-        link.send_echo(mailbox.clone(), ECHO_BYTES).ok()?;
-        Some(poll_fn(|context| mailbox.poll_event(context)).await)
+        exchange_echo(&link).await
     };
-    let result = timeout(PROBE_TIMEOUT, exchange_echo).await;
+    let result = timeout(PROBE_TIMEOUT, probe).await;
     link.close();
-    matches!(result, Ok(Some((_, LinkEvent::Response { .. }))))
+    result == Ok(true)
+}
+
+/// Returns whether `link` carries [`ECHO_BYTES`] in both directions. The caller bounds the wait.
+pub(super) async fn exchange_echo(link: &Link) -> bool {
+    let mailbox = Arc::<Mailbox>::default();
+    link.send_echo(mailbox.clone(), ECHO_BYTES).is_ok()
+        && matches!(
+            poll_fn(|context| mailbox.poll_event(context)).await,
+            (_, LinkEvent::Response { .. })
+        )
 }

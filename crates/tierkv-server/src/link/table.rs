@@ -52,18 +52,19 @@ impl LinkTable {
         Some(link)
     }
 
-    /// Closes `new_link` instead if `old_link` has already been superseded.
+    /// Returns false if `old_link` has already been superseded.
     pub(super) fn replace_link(
         &mut self,
         node_key: u64,
         old_link: &Weak<Link>,
         new_link: &Arc<Link>,
-    ) {
+    ) -> bool {
         match self.links.get_mut(&node_key) {
             Some(link) if Arc::as_ptr(link) == old_link.as_ptr() => {
                 std::mem::replace(link, new_link.clone()).mark_replaced();
+                true
             }
-            _ => new_link.close(),
+            _ => false,
         }
     }
 }

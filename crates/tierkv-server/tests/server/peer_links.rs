@@ -151,12 +151,19 @@ async fn busy_link_leaves_its_relay_once_the_path_works() {
     let [entry, owner, relay] = deployment.start_nodes().await;
     block_connections(&deployment, &entry, &owner);
     let run_faults = async {
-        sleep(Duration::from_secs(10)).await;
-        deployment.network.heal();
         sleep(Duration::from_secs(2)).await;
+        // The link must not return to a path that works only briefly.
+        for _ in 0..3 {
+            deployment.network.heal();
+            sleep(Duration::from_millis(1700)).await;
+            block_connections(&deployment, &entry, &owner);
+            sleep(Duration::from_millis(1500)).await;
+        }
+        deployment.network.heal();
+        sleep(Duration::from_secs(5)).await;
         assert_eq!(owner.server.get_statistics().inbound_peer_links, 1);
         block_connections(&deployment, &entry, &relay);
-        sleep(Duration::from_secs(5)).await;
+        sleep(Duration::from_secs(2)).await;
     };
     let failures = collect_failed_increments(&entry, &owner.find_owned_key(), run_faults).await;
     assert_eq!(failures, [""; 0]);
