@@ -1,9 +1,9 @@
 # An old copy at another location is served, although nodes that joined after it remember later deletes
 
-- ID: 0.3/failover-check-2
+- ID: 0.3/failover-check-2, 0.3/relay-check-1
 - State: fixed, except for a return to the outdated original
 - Found by: an independent model tester
-- Test: `node_that_joined_after_a_copy_stops_its_owners_at_another_location` and the expected failure `known_bug_node_that_joined_after_a_move_stops_the_owners_of_the_original` in `crates/tierkv-cluster/tests/cluster/rollback.rs`; `tests/known_bugs/test_rollbacks.py`
+- Test: `node_that_joined_after_a_copy_stops_its_owners_at_another_location`, `node_of_the_original_stops_a_copy_that_has_run_for_longer` and the expected failure `known_bug_node_that_joined_after_a_move_stops_the_owners_of_the_original` in `crates/tierkv-cluster/tests/cluster/rollback.rs`; `tests/known_bugs/test_rollbacks.py`
 
 ## Symptom
 
@@ -19,6 +19,7 @@ The first version of [the guard](first-node-serves-restored-bucket.md) let such 
 
 A registration now has a hash of its bucket's location, and of the node's previous location. So a copy names the location from which it was taken, and an original does not name its copies.
 If this bucket names the directory's location, the node starts, and its commits stop the owners.
+That comes before the [rule for test copies](rollback-guard-shared-with-copy.md), by which the original's nodes had discarded their commits when they moved to a copy that had run for longer than they.
 
 Still open: a cluster moves to a copy, a node joins there, and the outdated original is started again without any disk that has served the copy under a known node ID.
 That leaves the same disks and objects as a spare that has tested a copy beside a stopped cluster, so the node still only refuses to start.
@@ -26,4 +27,4 @@ That leaves the same disks and objects as a spare that has tested a copy beside 
 ## Cost
 
 It needs the feature `BucketHistory`, and a copy that was taken after some node had restarted with it.
-If a cluster has moved from one location to another, a spare that tests a copy at the former one counts as a node that remembers, unless the cluster [has run since before that test](rollback-guard-shared-with-copy.md).
+If a cluster has moved from one location to another, a cache directory that tests a copy at the former one stops the cluster when it joins.

@@ -27,4 +27,4 @@ the original is outdated. An earlier attempt kept one file for each bucket and p
 ## Cost
 
 A start on a restored bucket whose registrations name running nodes takes about 3 s longer.
-After such a complete stop, or if the test ran an earlier release, the directory still blocks the cluster until `repair --accept-rollback --apply`. The new field needs the feature `BucketHistory`.
+After such a complete stop, or if the test ran an earlier release, the directory still blocks the cluster until `repair --accept-rollback --apply`. So it can if all nodes restart within a second, because a new process learns that start only from a peer's next comparison of digests (0.3/relay-check-3). The new field needs the feature `BucketHistory`.

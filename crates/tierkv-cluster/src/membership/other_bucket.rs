@@ -50,7 +50,10 @@ pub(crate) async fn has_served_other_bucket(
     node_id: &str,
     last: LastProcess,
 ) -> Result<bool, ClusterError> {
-    if names_process(&read_registration(store, node_id).await?, last.process_id) {
+    // If `store` is the copy, its service says nothing about the original's deletes.
+    if names_process(&read_registration(store, node_id).await?, last.process_id)
+        || (last.has_other_location(store) && is_copy_of_last_location(store, last).await?)
+    {
         return Ok(false);
     }
     let counts_former_processes =

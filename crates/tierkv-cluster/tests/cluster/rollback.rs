@@ -458,6 +458,31 @@ async fn node_that_joined_after_a_copy_stops_its_owners_at_another_location() {
     }
 }
 
+/// Returns whether a copy is still served after a node has deleted the keys in the original, and moved there.
+async fn is_running_copy_served_beside_a_node_of_the_original() -> bool {
+    let original = create_stopped_cluster().await;
+    let copy = create_copy(&original, original.copy_bucket()).await;
+    copy.start_nodes([3]).await;
+    sleep(2 * SECOND).await;
+    original.start_nodes(0..3).await;
+    original.execute_everywhere(0, Request::Delete, None).await;
+    sleep(3 * SECOND).await;
+    shut_down_nodes(&original, 3).await;
+    copy.get_disk(2).restore_snapshot(original.get_disk(2).take_snapshot());
+    copy.start_node(2).await;
+    sleep(2 * SECOND).await;
+    is_any_key_served(&copy, 3).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_of_the_original_stops_a_copy_that_has_run_for_longer() {
+    assert!(!is_running_copy_served_beside_a_node_of_the_original().await);
+    if cfg!(debug_assertions) {
+        tierkv_runtime::instrument::plant_bug(Some("former_location_ignored"));
+        assert!(is_running_copy_served_beside_a_node_of_the_original().await);
+    }
+}
+
 /// Known issue: journal/bugs/old-copy-at-another-location-is-served.md
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the outdated original is served")]
