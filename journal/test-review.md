@@ -201,7 +201,6 @@ Independent model reviewers judged these later changes **weaker**, and they are 
 
 | Test | Change |
 |---|---|
-| `test_node_without_peer_tcp_fails_over_promptly` | 3 s instead of 2 s. A test on simulated time has the 2 s |
 | Replica seeds | Up to 1,000 instead of 90 may reach the rare paths |
 | `planned_move_waits_*` | Its writes start 1 s later. The former timing is [an expected failure](bugs/planned-move-misses-early-rows.md) |
 | Short scripts in one transaction | They share 3 s instead of 0.5 s |
@@ -213,4 +212,4 @@ The reply now stays lost until the write has arrived, which is the worst case fo
 
 `test_no_node_takes_over_from_an_owner_whose_activation_is_overwritten` failed once in its setup: no status listed the namespace as served just after a successful read, presumably because its handover had begun. It now finds the owner in the logs.
 
-The scenario `failover` sometimes misses its limit of 2 s, because of [an open bug](bugs/second-failure-fails-over-late.md). An independent model reviewer found the test right. So it runs unchanged, as an expected failure of that one condition. That is **weaker**: until the bug is fixed, only tests on simulated time enforce the 2 s.
+The scenario `failover`, `test_node_without_peer_tcp_fails_over_promptly` and the test of a relayed link have their original limits again. The check's relay now [finds a connection's sender](bugs/second-failure-fails-over-late.md) with less CPU time.

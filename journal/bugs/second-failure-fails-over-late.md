@@ -29,4 +29,4 @@ The delay lets a claimant activate, and keeps two sides of a partition from comp
 ## Cost
 
 None was seen. A failover still needs about 0.5 s for the detection, and 0.45 s for store requests in sequence. With 2.5 times the latency of the `s3` profile, 6% of the simulated ones took over 2 s.
-So did real ones while the hypervisor took half of the CPU time.
+After the fix, 20 of 23 runs of the scenario passed, including the last 15. In the other three, the hypervisor took half to two thirds of the cores' time, and failovers took up to 3.7 s.

@@ -57,8 +57,7 @@ def test_node_without_peer_tcp_fails_over_promptly(
     time.sleep(4)
     tags = deployment.list_tags([2])
     deployment.isolate_node(2, "tcp" if has_trigger else "tcp, udp")
-    # A vote on whole links takes 4 s. The server's tests check the promised 2 s on simulated time.
-    check_writes_resume(deployment, tags, 1, 3)
+    check_writes_resume(deployment, tags, 1, 2)
 
 
 def test_second_node_without_peer_tcp_fails_over(deployment: Deployment, has_trigger: bool) -> None:
