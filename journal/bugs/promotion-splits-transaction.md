@@ -1,6 +1,6 @@
 # A promotion can keep one row of a transaction, and lose the others
 
-- ID: 0.3/tools2-3
+- ID: 0.3/tools2-3, 0.3/journal-check-1, 0.3/journal-check-3, 0.3/journal-check-4
 - State: partly fixed
 - Found by: an independent model tester of the operator's tools
 - Test: `tests/simulation/tests/simulation/backups/transactions.rs`; `test_promotion_applies_no_transaction_in_part` and the expected failure `test_known_bug_promotion_applies_no_transaction_of_a_former_owner_in_part` in `tests/known_bugs/test_backups.py`
@@ -17,13 +17,15 @@ The journal has the whole row of a delete, with the effects of the earlier trans
 
 The owner keeps the results of each transaction with several rows in RAM, until a pass has copied them. A delete that leaves a value in one of those rows journals all of them in its slot (Z13).
 
-The bug remains if the namespace changes its owner between the transaction and the delete, without a pass between them, and beyond the memory limit. Logs do not show which rows belong to one transaction. The other designs break other promises:
+The bug remains if the namespace changes its owner between the transaction and the delete, without a pass between them, for a transaction with a row above 8 KiB, and beyond the memory limit. In those cases, a row that is journaled for a later transaction can split it too (0.3/journal-check-4). Logs do not show which rows belong to one transaction. The other designs break other promises:
 
 - Applying only the removal to the copy's row splits the deleting transaction itself, if that also writes or moves data. Taking its whole rows brings the earlier effects back.
 - Journaling every transaction with several rows, and waiting for that, fails them all while the backup is down. Without the wait, a failover or a full queue loses the entries, and the next delete splits them again.
 - Holding a delete until a pass has copied the earlier transactions of its slot takes 20 s, far beyond `write_timeout`.
 
 `promote --cutover` is not affected.
+
+A second model tester found two flaws of the first version, which are fixed. It kept rows of any size, so small deletes uploaded 1,280 times their former bytes, and some failed (0.3/journal-check-1). It could also journal two versions of a row under one batch (0.3/journal-check-3).
 
 ## Cost
 

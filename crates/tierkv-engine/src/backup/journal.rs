@@ -308,6 +308,9 @@ impl JournalQueues {
             changes.clearing_batch.or(entry.is_clearing.then_some(entry.batch));
         self.transaction_bytes -= queue.transaction_rows.get_byte_count();
         for (key, (batch, record)) in queue.transaction_rows.take_required_rows(&entry.records) {
+            if batch == entry.batch && !is_bug_planted("journal_has_two_rows_of_one_batch") {
+                queue.unstored_rows.insert(key.position, batch);
+            }
             changes.add_record(key, batch, record);
         }
         self.transaction_bytes += queue.transaction_rows.get_byte_count();

@@ -319,13 +319,15 @@ impl<'a> Transaction<'a> {
             .collect()
     }
 
-    /// Returns the written rows if there are several (Z13).
+    /// Returns the written rows if there are several, and none is large (Z13).
     #[cold]
     pub(super) fn list_dependent_rows(&self) -> Option<Vec<Record>> {
+        // Each delete in a small row could have to upload the others.
+        const MAX_ROW_BYTES: usize = 8 << 10;
         let rows = (self.versions.iter())
             .filter(|each| each.is_written && !is_request(each.get_key().position));
-        (rows.clone().nth(1).is_some() && !is_bug_planted("journal_omits_transaction_rows"))
-            .then(|| rows.map(|version| version.content.copy_result()).collect())
+        rows.clone().nth(1).filter(|_| !is_bug_planted("journal_omits_transaction_rows"))?;
+        rows.map(|version| version.content.copy_small_result(MAX_ROW_BYTES)).collect()
     }
 
     /// Ends the transaction. Also returns the buffer that each [`Difference`] refers to.

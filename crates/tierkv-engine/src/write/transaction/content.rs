@@ -109,6 +109,18 @@ impl Content {
         base.view().to_record().apply_patch(patch)
     }
 
+    /// Is [`Self::copy_result`], unless that or the record before its patches exceeds `max_bytes`.
+    pub(super) fn copy_small_result(&self, max_bytes: usize) -> Option<Record> {
+        let base_bytes = match self {
+            Self::Record(_) | Self::Row(_) => self.view().get_length(),
+            Self::Patched(base, _) => base.view().get_length(),
+            Self::Previewed(preview) => preview.base.view().get_length(),
+        };
+        (base_bytes <= max_bytes)
+            .then(|| self.copy_result())
+            .filter(|record| record.get_length() <= max_bytes)
+    }
+
     /// Applies all patches, and returns the record.
     #[inline]
     pub(super) fn share_patched_record(&mut self) -> Record {

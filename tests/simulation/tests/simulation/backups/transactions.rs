@@ -54,9 +54,12 @@ fn rows_of_transactions_have_a_memory_limit_and_end_with_a_pass() {
     check_scenario(create_parameters(1), |world| async move {
         let mut client = create_accounts(&world).await;
         let engine = world.get_process(0).get_node().unwrap().engine.clone();
-        let value = "x".repeat(1 << 20);
-        for index in 0..40 {
-            run_commands(&mut client, &format!("MSET {{a}}{index} {value} {{a}}other 1")).await;
+        let value = "x".repeat(8000);
+        run_commands(&mut client, &format!("MSET {{a}}large {value}{value} {{a}}other 1")).await;
+        assert_eq!(engine.get_statistics().backup_queue_bytes, 0);
+        for batch in 0..40 {
+            let rows = (0..125).map(|index| format!(" {{a}}{batch}:{index} {value}"));
+            run_commands(&mut client, &format!("MSET{}", String::from_iter(rows))).await;
         }
         let byte_count = engine.get_statistics().backup_queue_bytes;
         assert!((1 << 20..=32 << 20).contains(&byte_count), "{byte_count}");
@@ -64,5 +67,21 @@ fn rows_of_transactions_have_a_memory_limit_and_end_with_a_pass() {
         run_one_pass(&world).await.unwrap();
         sleep(5 * SECOND).await;
         assert_eq!(engine.get_statistics().backup_queue_bytes, 0);
+    });
+}
+
+#[test]
+fn transactions_around_a_delete_in_one_batch_are_journaled_together() {
+    check_rule("journal_has_two_rows_of_one_batch", create_parameters(1), |world| async move {
+        let mut client = create_accounts(&world).await;
+        let commands = format!(
+            "{TRANSFER}; HDEL {{a}}debit note; MULTI; HINCRBY {{a}}credit sum -5; HINCRBY {{a}}third sum 5; EXEC"
+        );
+        let commands = Vec::from_iter(commands.split("; ").map(String::from));
+        client.send_commands(&world.get_process(0), &commands).await.unwrap();
+        run_commands(&mut client, "HDEL {a}third note").await;
+        let expected =
+            [("HGET {a}credit sum", create_text("125")), ("HGET {a}third sum", create_text("105"))];
+        check_promotion(&world, &expected).await;
     });
 }
