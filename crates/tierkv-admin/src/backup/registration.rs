@@ -12,7 +12,9 @@ use tierkv_format::{ClusterRecord, Feature};
 use tierkv_store::Store;
 
 use super::BackupEnded;
-use super::objects::{has_namespaces, replace_object, retry_step};
+use super::objects::{
+    delete_journal, delete_objects, has_namespaces, read_object, replace_object, retry_step,
+};
 use crate::Admin;
 use crate::cluster_record::{recover_record, store_record_copies};
 
@@ -102,11 +104,20 @@ impl Admin {
         };
         let has_copy = async {
             let former_store = connector.connect_store(&self.env, former).await?;
-            anyhow::Ok(
-                former_store.get_location() != store.get_location()
-                    && probe_source_store(&self.env, store, &former_store).await? != Some(true)
-                    && has_namespaces(&former_store).await?,
-            )
+            if former_store.get_location() == store.get_location()
+                || probe_source_store(&self.env, store, &former_store).await? == Some(true)
+            {
+                return anyhow::Ok(false);
+            } else if has_namespaces(&former_store).await? {
+                return Ok(true);
+            }
+            // Nodes have uploaded rows during the destruction. Without a fence, they delete their further uploads (Z5).
+            let fence = read_object::<BackupFence>(&former_store, FENCE_KEY).await?;
+            if fence.is_none_or(|fence| fence.backup_id == former.id) {
+                delete_objects(&former_store, [FENCE_KEY.into()]).await?;
+                delete_journal(&former_store).await?;
+            }
+            Ok(false)
         };
         let server = former.endpoint.as_deref().unwrap_or("its former server");
         let result = tokio::time::timeout(FORMER_LOCATION_TIMEOUT, has_copy).await;

@@ -274,9 +274,11 @@ fn deletes_reach_the_new_server_once_the_command_has_returned() {
     let (cluster, target, mut client) = start_with_backup("");
     let moved = start_backup_store();
     moved.restore_objects(&target.read_all_objects());
-    // The former fence stays open, so a node that had not moved would still acknowledge the delete.
     target.list_keys("n00000/").iter().for_each(|key| target.delete_object(key));
+    let fence = target.read_object("backup/fence").unwrap();
     run_to_success(&mut create_backup_command(&cluster, &moved));
+    // With this, a node that had not moved would still acknowledge the delete.
+    target.write_object("backup/fence", fence);
     run_checked(&mut client, "DEL key");
     let (_promoted, mut client) = start_promoted_cluster(moved);
     assert_eq!(run_checked(&mut client, "GET key"), Reply::Nil);

@@ -232,5 +232,7 @@ fn backup_moves_to_another_server_only_once_its_former_objects_are_destroyed() {
     assert!(error.contains("add --destroyed"), "{error}");
     former.set_faults(json!([]));
     destroy_bucket(&former);
+    former.write_object(&tierkv_format::backup::get_journal_key(1), "a late upload".into());
     run_to_success(&mut pass);
+    assert_eq!(former.list_keys("backup/"), [""; 0]);
 }
