@@ -39,7 +39,7 @@ fn fetch_identity(address: &str, connect: &Connect<'_>) -> Result<ClusterIdentit
 }
 
 /// Adds the keys in the file at `key_path` to the case, and erases those that lack a valid receipt or
-/// a block.
+/// were unblocked or changed since.
 pub fn erase_case(
     key_path: &Path,
     options: &CaseOptions,

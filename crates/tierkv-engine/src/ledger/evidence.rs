@@ -10,7 +10,6 @@ use super::{Ledger, Source};
 use crate::error::ReadError;
 use crate::namespace::Namespace;
 use crate::snapshot::get_live_record;
-use crate::write::is_blocking;
 
 /// A receipt of format version 1 is a bare time. A smaller number is a mistake, such as the reply of DEL.
 const EARLIEST_UNBOUND_RECEIPT_MS: u64 = 1_000_000_000_000;
@@ -143,18 +142,33 @@ impl Namespace {
         }
     }
 
-    /// Returns whether `TIERKV UNBLOCK` or `erase_block` has ended the block of the latest ERASE of `key`, as of this call.
-    pub fn has_block_ended(
+    /// Returns whether the latest ERASE of `key` must be repeated, as of this call: `TIERKV UNBLOCK` or a
+    /// later version may have followed it, or the backup may lack it.
+    pub fn is_erasure_outdated(
         &self,
         key: Key<'_>,
     ) -> impl Future<Output = Result<bool, ReadError>> + use<> {
         let deadline = Instant::now() + self.engine.config.read_timeout.get();
-        let entry_key = self.ledger.key.compute_entry_key(key, Deletion::Erase);
-        let record = self.load_stored_record(entry_key.view(), deadline);
-        let block_ms = self.engine.get_settings().erase_block.as_millis() as u64;
-        let (ledger, start_ms) = (self.ledger.clone(), self.get_time_ms().saturating_sub(block_ms));
+        let load_entry = |kind| {
+            self.load_stored_record(self.ledger.key.compute_entry_key(key, kind).view(), deadline)
+        };
+        let erase_entry = load_entry(Deletion::Erase);
+        let other_entries = [Deletion::Key, Deletion::AnyField, Deletion::Expiry].map(load_entry);
+        let (record, cleared_batch) =
+            (self.load_stored_record(key, deadline), self.get_generation()[0]);
+        let unstored_deletes = self.writer.find_unstored_deletes(key.position);
         async move {
-            Ok(record.await?.is_some_and(|record| !is_blocking(&ledger, record.view(), start_ms)))
+            let Some(erase) = decode_entry(erase_entry.await?)? else { return Ok(false) };
+            let mut last_batch = cleared_batch;
+            for entry in other_entries {
+                last_batch =
+                    last_batch.max(decode_entry(entry.await?)?.map_or(0, |entry| entry.batch));
+            }
+            Ok(erase.is_unblocked
+                || last_batch > erase.batch
+                || record.await?.is_some_and(|record| record.get_kind().is_value())
+                || unstored_deletes
+                    .is_some_and(|(has_row, batches)| has_row || batches.contains(&erase.batch)))
         }
     }
 

@@ -89,7 +89,7 @@ fn add_visible_time(ledger: &Ledger, entry: LedgerEntry) -> LedgerEntry {
 }
 
 /// Returns whether `record`, at the key of an entry of ERASE, blocks writes. An unreadable one does.
-pub(crate) fn is_blocking(ledger: &Ledger, record: RecordRef<'_>, start_ms: u64) -> bool {
+fn is_blocking(ledger: &Ledger, record: RecordRef<'_>, start_ms: u64) -> bool {
     match LedgerEntry::from_record(record) {
         Ok(Some(entry)) => {
             !entry.is_unblocked && add_visible_time(ledger, entry).get_block_time_ms() >= start_ms

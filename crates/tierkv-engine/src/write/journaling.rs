@@ -1,8 +1,10 @@
 //! Gives the backup's journal the deletes of a namespace, in the order of their batches (Z4).
 
+use std::ops::RangeInclusive;
+
 use tierkv_format::backup::JournalMigrations;
 use tierkv_format::request::RequestRecord;
-use tierkv_format::{Manifest, Record};
+use tierkv_format::{Manifest, Position, Record};
 use tierkv_runtime::instrument::is_bug_planted;
 
 use super::inputs::Input;
@@ -16,6 +18,16 @@ impl Writer {
     pub fn open_journal(&self, link: &BackupLink) {
         let state = self.state.lock();
         link.open_queue(&self.context, state.queue.get_last_batch());
+    }
+
+    /// Is [`BackupLink::find_unstored_deletes`] for one row, if there is a backup.
+    pub fn find_unstored_deletes(&self, position: Position) -> Option<(bool, RangeInclusive<u64>)> {
+        let (link, state) = (self.context.engine.backup.get_link()?, self.state.lock());
+        Some(link.find_unstored_deletes(
+            &self.context,
+            state.queue.get_last_batch(),
+            [position].into_iter(),
+        ))
     }
 
     pub fn wait_for_journal(&self, link: &BackupLink) -> JournalWait {

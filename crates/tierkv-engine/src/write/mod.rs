@@ -23,7 +23,6 @@ mod writer;
 pub use admission::Admission;
 pub(crate) use batch::Batch;
 pub use blocks::BlockPolicy;
-pub(crate) use blocks::is_blocking;
 pub use deletions::{ImportedFields, RowFilter};
 pub(crate) use drain::DrainDetector;
 pub(crate) use horizon::HorizonChange;

@@ -76,13 +76,13 @@ impl Session {
         let label = CommandLabel::new(request, Some(slot));
         let key = worker.server.key_hasher.hash_key(arguments.get(1));
         let check = guard.get_namespace().check_erasure(key, arguments.get(2));
-        let has_block_ended = needs_block.then(|| guard.get_namespace().has_block_ended(key));
+        let is_outdated = needs_block.then(|| guard.get_namespace().is_erasure_outdated(key));
         let get_reply = async move {
-            if let Some(has_block_ended) = has_block_ended
-                && has_block_ended.await?
+            if let Some(is_outdated) = is_outdated
+                && is_outdated.await?
             {
                 return Ok(
-                    "-NOTERASED TIERKV UNBLOCK or erase_block has ended the block of the key\r\n",
+                    "-NOTERASED the key was unblocked or changed since its ERASE, or the backup may lack that\r\n",
                 );
             }
             check.await.map(get_erasure_reply)

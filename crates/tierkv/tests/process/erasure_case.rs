@@ -72,15 +72,19 @@ fn a_report_succeeds_only_while_every_key_of_the_case_is_erased() {
 }
 
 #[test]
-fn repeat_erases_a_key_again_once_its_block_has_ended() {
+fn repeat_erases_a_key_again_only_after_a_later_version() {
     let (cluster, directory) = (Cluster::start(1, 1, ""), tempfile::tempdir().unwrap());
     run_to_success(&mut cluster.store.create_command(&["configure", "--erase-block=1s"]));
     std::fs::write(directory.path().join("keys.txt"), "key").unwrap();
     let (mut client, mut erase) =
         (cluster.create_client(), create_case_command("erase", &cluster, directory.path()));
     run_to_success(&mut erase);
-    wait_until("the block ends", || client.run_command(&["INCR", "key"]) == Reply::Integer(1));
-    assert_eq!(client.run_command(&["DEL", "key"]), Reply::Integer(1));
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    let output = run_to_success(&mut erase);
+    assert!(output.contains("1 of them by an earlier run"), "{output}");
+    let write = ["SET", "key", "later", "PX", "100"];
+    wait_until("the block ends", || client.run_command(&write).get_error_code().is_none());
+    wait_until("the key expires", || client.run_command(&["EXISTS", "key"]) == Reply::Integer(0));
     let output = run_to_success(&mut erase);
     assert!(output.contains("1 keys are erased, 0 of them by an earlier run"), "{output}");
 }

@@ -221,6 +221,32 @@ fn receipt_of_a_key_with_journaled_deletes_completes_after_a_promotion() {
 }
 
 #[test]
+fn erasure_that_the_backup_may_lack_must_be_repeated() {
+    check_scenario(create_parameters(1), |world| async move {
+        let (mut client, _) = start_cluster(&world).await;
+        run_one_pass(&world).await.unwrap();
+        let Reply::Text(receipt) = run_commands(&mut client, "ERASE key").await else { panic!() };
+        let command = format!("ERASURE key {receipt} BLOCKED");
+        assert_eq!(run_commands(&mut client, &command).await, create_text("pending"));
+        world.backup_backend.set_faults([Fault::Unavailable.into()]);
+        assert!(is_indeterminate(&mut client, "ERASE key").await);
+        for _ in 0..2 {
+            let reply = client.send_command(0, &command).await;
+            assert!(
+                matches!(&reply, Some(Reply::Error(error)) if error.starts_with("NOTERASED")),
+                "{reply:?}"
+            );
+            world.kill_node(0);
+            world.backup_backend.clear_faults();
+            start_cluster(&world).await;
+        }
+        run_one_pass(&world).await.unwrap();
+        sleep(5 * SECOND).await;
+        assert_eq!(run_commands(&mut client, &command).await, create_text("pending"));
+    });
+}
+
+#[test]
 fn repair_from_the_backup_replaces_a_rotted_object() {
     check_scenario(create_churn_parameters(1), |world| async move {
         let (mut client, tool) = start_cluster(&world).await;
