@@ -1,6 +1,6 @@
 # A restore that is killed after its snapshot's expiry stays half applied
 
-- ID: 0.3/tools2-5
+- ID: 0.3/tools2-5, 0.3/import-check-4
 - State: fixed
 - Found by: an independent model tester
 - Test: `tests/simulation/tests/simulation/partial_restores.rs`; `test_killed_restore_can_be_repeated_after_its_snapshot_has_expired` in `tests/known_bugs/test_restores.py`
@@ -16,7 +16,7 @@ Each namespace removes an expired barrier once its own ingest has ended, and a r
 ## Fix
 
 Half of a restore's job ID is now a checksum of its snapshot and options, and each manifest already lists its committed jobs. So the repeat skips the namespaces that have been restored, and restores the others, whose open ingests have kept their barriers (K9).
-A restore that fails leaves those ingests open too, and a barrier no longer expires between the end of one ingest and the start of its replacement.
+A restore or a repeat that fails leaves those ingests open too (0.3/import-check-4), and a barrier no longer expires between the end of one ingest and the start of its replacement.
 
 The repeat must start before those ingests expire, after `erasure_deadline / 16`. Keeping the barriers longer would delay erasure (K4).
 

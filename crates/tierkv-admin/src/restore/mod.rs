@@ -60,6 +60,8 @@ struct RestorableSnapshot {
     /// The permits that each namespace needs. The omitted ones were restored before their barriers expired.
     permit_counts: BTreeMap<NamespaceId, u32>,
     is_scheduled: bool,
+    /// A restore with the same options has committed in some namespace.
+    has_commit: bool,
 }
 
 impl RestoreSummary {
@@ -105,11 +107,10 @@ impl Admin {
         options: &RestoreOptions,
         owners: &dyn Owners,
     ) -> Result<RestoreSummary> {
-        let RestorableSnapshot { permit_counts, is_scheduled } =
+        let RestorableSnapshot { permit_counts, is_scheduled, has_commit } =
             self.check_snapshot(options).await?;
         let ingests = Mutex::new(OpenIngests::new());
-        let has_commit =
-            AtomicBool::new(permit_counts.len() < self.cluster_record.namespace_count.into());
+        let has_commit = AtomicBool::new(has_commit);
         let result = self.run_ingests(options, owners, &permit_counts, &ingests, &has_commit).await;
         // Only the open ingests keep an expired snapshot for the repeat of a partial restore (K9).
         if is_scheduled
@@ -133,7 +134,7 @@ impl Admin {
     async fn check_snapshot(&self, options: &RestoreOptions) -> Result<RestorableSnapshot> {
         EngineConfig { ledger_key: self.ledger_key, ..EngineConfig::default() }
             .check_ledger_key(&self.cluster_record)?;
-        let (mut permit_counts, mut is_scheduled) = (BTreeMap::new(), false);
+        let (mut permit_counts, mut is_scheduled, mut has_commit) = (BTreeMap::new(), false, false);
         let is_same_restore = |job_id: &u64| {
             job_id >> 32 == options.compute_job_tag()
                 && !is_bug_planted("restore_needs_every_barrier")
@@ -141,7 +142,9 @@ impl Admin {
         for (namespace, manifest) in self.read_heads().await? {
             let barrier =
                 manifest.tree.barriers.iter().find(|barrier| barrier.id == options.snapshot_id);
-            if barrier.is_none() && manifest.tree.committed_job_ids.iter().any(is_same_restore) {
+            let is_restored = manifest.tree.committed_job_ids.iter().any(is_same_restore);
+            has_commit |= is_restored;
+            if barrier.is_none() && is_restored {
                 continue;
             }
             let barrier = (barrier.ok_or(IngestError::UnknownSnapshot))
@@ -152,7 +155,7 @@ impl Admin {
             is_scheduled |= barrier.is_scheduled;
         }
         ensure!(!permit_counts.is_empty(), IngestError::UnknownSnapshot);
-        Ok(RestorableSnapshot { permit_counts, is_scheduled })
+        Ok(RestorableSnapshot { permit_counts, is_scheduled, has_commit })
     }
 
     fn create_job(

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use async_trait::async_trait;
 use tierkv_admin::{KeyOutcome, Owners, RestoreOptions};
 use tierkv_format::{NamespaceId, Position};
@@ -19,6 +19,7 @@ use crate::stage::{SECOND, check_rule, create_parameters};
 
 enum CommitFault {
     FailInLastNamespace,
+    FailBeforeFirst,
     /// Runs these commands before the commit, and those after it.
     Write(&'static str, &'static str),
 }
@@ -57,30 +58,46 @@ impl Owners for FaultyOwners {
         &self,
         _: BTreeMap<NamespaceId, u64>,
     ) -> Result<BTreeSet<Position>> {
+        ensure!(!matches!(self.fault, CommitFault::FailBeforeFirst), "an owner does not answer");
         Ok(BTreeSet::new())
     }
 }
 
-#[test]
-fn partial_restore_is_repeated_with_the_same_options_after_its_snapshot_has_expired() {
+fn create_schedule_parameters() -> Parameters {
     let mut parameters = Parameters { namespace_count: 2, ..create_parameters(1) };
     parameters.node.engine.default_settings.snapshots = "20s:40s".parse().unwrap();
-    for bug in ["restore_needs_every_barrier", "failed_restore_releases_snapshot"] {
-        check_rule(bug, parameters.clone(), |world| async move {
-            let (mut client, tool) = start_cluster(&world).await;
-            // The two keys are in different namespaces.
-            run_commands(&mut client, "SET a good; SET b good").await;
-            sleep(45 * SECOND).await;
-            let snapshots = tool.admin.list_snapshots().await.unwrap();
-            let complete = snapshots.iter().filter(|each| each.missing_namespace_count == 0);
-            let snapshot_id = complete.map(|each| each.id).max().unwrap();
-            run_commands(&mut client, "SET a bad; SET b bad").await;
-            let options = RestoreOptions { snapshot_id, ..Default::default() };
-            let owners = FaultyOwners { world, fault: CommitFault::FailInLastNamespace };
-            tool.admin.apply_restore(&options, &owners).await.unwrap_err();
-            sleep(120 * SECOND).await;
-            assert_values(&mut client, &[("a", Some("bad")), ("b", Some("good"))]).await;
+    parameters
+}
 
+/// Runs one failing restore for each of `faults`, and returns after the expiry of their snapshot.
+async fn restore_in_part(
+    world: &Arc<World>,
+    faults: Vec<CommitFault>,
+) -> (Client, Tool, RestoreOptions) {
+    let (mut client, tool) = start_cluster(world).await;
+    // The two keys are in different namespaces.
+    run_commands(&mut client, "SET a good; SET b good").await;
+    sleep(45 * SECOND).await;
+    let snapshots = tool.admin.list_snapshots().await.unwrap();
+    let complete = snapshots.iter().filter(|each| each.missing_namespace_count == 0);
+    let snapshot_id = complete.map(|each| each.id).max().unwrap();
+    run_commands(&mut client, "SET a bad; SET b bad").await;
+    let options = RestoreOptions { snapshot_id, ..Default::default() };
+    for fault in faults {
+        let owners = FaultyOwners { world: world.clone(), fault };
+        tool.admin.apply_restore(&options, &owners).await.unwrap_err();
+    }
+    sleep(120 * SECOND).await;
+    assert_values(&mut client, &[("a", Some("bad")), ("b", Some("good"))]).await;
+    (client, tool, options)
+}
+
+#[test]
+fn partial_restore_is_repeated_with_the_same_options_after_its_snapshot_has_expired() {
+    for bug in ["restore_needs_every_barrier", "failed_restore_releases_snapshot"] {
+        check_rule(bug, create_schedule_parameters(), |world| async move {
+            let (mut client, tool, options) =
+                restore_in_part(&world, vec![CommitFault::FailInLastNamespace]).await;
             let other_options = RestoreOptions { prefix: "a".into(), ..options.clone() };
             tool.admin.apply_restore(&other_options, &tool).await.unwrap_err();
             let summary = tool.admin.apply_restore(&options, &tool).await.unwrap();
@@ -88,6 +105,20 @@ fn partial_restore_is_repeated_with_the_same_options_after_its_snapshot_has_expi
             assert_values(&mut client, &[("a", Some("good")), ("b", Some("good"))]).await;
         });
     }
+}
+
+#[test]
+fn failed_repeat_of_a_partial_restore_keeps_the_snapshot() {
+    check_rule(
+        "failed_restore_releases_snapshot",
+        create_schedule_parameters(),
+        |world| async move {
+            let faults = vec![CommitFault::FailInLastNamespace, CommitFault::FailBeforeFirst];
+            let (mut client, tool, options) = restore_in_part(&world, faults).await;
+            tool.admin.apply_restore(&options, &tool).await.unwrap();
+            assert_values(&mut client, &[("a", Some("good")), ("b", Some("good"))]).await;
+        },
+    );
 }
 
 #[test]
