@@ -62,6 +62,8 @@ pub(super) struct LaterChanges {
     chain: SectionChain,
     /// The journal has a gap, or its source has forgotten the backup.
     lacks_deletes: bool,
+    /// Release 0.3.0 has no entry for the destination of a move without a snapshot (L12).
+    has_earlier_release: bool,
     last_version: Version,
     clock_ms: u64,
     clearing_version: Option<Version>,
@@ -81,6 +83,7 @@ impl LaterChanges {
             |batch| Some((section.epoch, batch)).filter(|version| is_beyond_copy(*version, copy));
         self.last_version =
             self.last_version.max(section.last_batch.and_then(get_version).unwrap_or_default());
+        self.has_earlier_release |= section.branches.is_empty();
         self.clock_ms = self.clock_ms.max(section.clock_ms);
         self.clearing_version =
             self.clearing_version.max(section.clearing_batch.and_then(get_version));
@@ -322,8 +325,10 @@ impl Admin {
         }
         let ledger_key = self.get_ledger_key();
         let create_entries = |(version, record): &(Version, Record)| {
-            let (version, entries) =
-                (*version, create_restore_entries(&ledger_key, record, version.1));
+            let (version, entries) = (
+                *version,
+                create_restore_entries(&ledger_key, record, version.1, changes.has_earlier_release),
+            );
             entries.into_iter().map(move |entry| (entry.get_key().to_owned_key(), (version, entry)))
         };
         let entries = Vec::from_iter(changes.records.values().flat_map(create_entries));
