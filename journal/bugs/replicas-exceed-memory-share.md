@@ -18,7 +18,7 @@ A replica borrowed up to three quarters of the row cache for large values, and i
 A replica borrows nothing, so its large values count against the 8%. Its flushed rows stay in the row cache only while all replicas together use under three quarters of that share.
 
 The test's load also discards two to seven replicas for lack of memory. Their rows left the pool at once, but were freed a second later, while their successors filled it again. A closed index of 2 MiB or more is now freed after 50 ms.
-The growth in twelve runs was 111 to 144 MiB before that, twice above the test's bound, and afterwards 110 to 117 MiB, with one run of 141.
+The growth in twelve runs was 111 to 144 MiB before that, twice above the test's bound, and in 36 runs afterwards 108 to 117 MiB, except for one of 141.
 
 **Still open.** The rows are within 8%, but the resident peak of a node of 1 GiB still grew by 11%, against 21% and rising before. Freeing the evicted rows at once did not lower it; the rest is probably buffers and memory that the allocator keeps.
 The test therefore allows 14%, instead of the 10% of its expected failure. That bound is too close to the result for a test that must always fail.

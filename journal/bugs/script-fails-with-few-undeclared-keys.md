@@ -1,9 +1,9 @@
 # A script failed with 40 undeclared keys, or with one random one
 
 - ID: 0.3/values-6, 0.3/values-7, 0.3/outside-4
-- State: fixed
+- State: partly fixed
 - Found by: an independent model tester
-- Test: `undeclared_keys_are_limited_only_in_number` and `each_run_of_a_script_makes_the_same_choices` in `crates/tierkv-server/tests/server/scripts.rs`, and `long_chain_of_cold_keys_ends_in_time_and_its_repeats_continue` in `read_only_scripts.rs`
+- Test: `undeclared_keys_are_limited_only_in_number` and `each_run_of_a_script_makes_the_same_choices` in `crates/tierkv-server/tests/server/scripts.rs`, and `long_chain_of_cold_keys_ends_in_time_and_its_repeats_continue` and the expected failure `known_bug_writing_script_follows_a_chain_of_cold_keys` in `read_only_scripts.rs`
 
 ## Symptom
 
@@ -19,7 +19,8 @@ The run that will be discarded reads an undeclared key from RAM, so it finds a w
 All runs of a request share one random seed, and the results of `TIME` while the clock has the same millisecond.
 
 Keys outside RAM can take one run each. After 32 such runs and 0.5 s, `EVAL` gets `UNAVAILABLE`, and `EVAL_RO` after 1.5 s. Their loads fill the row cache, so a repeat continues where that attempt ended.
-One call cannot succeed in general: 100 loads in sequence take all of `write_timeout` at 30 ms each, and the slot's other writes wait meanwhile. The former expected failure demanded that, and now requires that the repeats succeed.
+
+**Still open.** Such a script needs several calls. One cannot succeed in general: 100 loads in sequence take all of `write_timeout` at 30 ms each, and the slot's other writes wait meanwhile.
 
 The first attempt at this error was undone (0.3/script-check-3). A write's loads did not fill the row cache then, so each run loaded all earlier keys again, and 30 repeats on 600 cold keys never succeeded.
 

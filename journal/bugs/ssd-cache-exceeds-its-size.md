@@ -1,9 +1,9 @@
-# A small SSD cache briefly exceeded `disk_cache`
+# A small SSD cache briefly exceeds `disk_cache`
 
-- ID: 0.3/storage-1
-- State: fixed
+- ID: 0.3/storage-1, 0.3/forward-check-4
+- State: partly fixed
 - Found by: an independent model tester
-- Test: `copy_without_space_on_the_disk_goes_through_the_write_buffer` and `file_is_not_copied_without_space_on_the_disk_or_in_the_write_buffer` in `crates/tierkv-cache/src/ssd/tests/eviction.rs`, and `test_small_ssd_cache_stays_within_disk_cache` in `tests/known_bugs/test_memory.py`
+- Test: `copy_without_space_on_the_disk_goes_through_the_write_buffer`, `file_is_not_copied_without_space_on_the_disk_or_in_the_write_buffer` and the expected failure `known_bug_first_rows_of_many_segments_fit_a_full_cache` in `crates/tierkv-cache/src/ssd/tests/eviction.rs`, and `test_small_ssd_cache_stays_within_disk_cache` in `tests/known_bugs/test_memory.py`
 
 ## Symptom
 
@@ -26,6 +26,9 @@ Three attempts without that buffer had failed:
 - Refusing every copy that does not fit deleted whole files of hot rows, and two eviction tests lost their hits.
 - Allowing a copy up to 110% still lost them in one of those tests.
 - Keeping up to half of the cache free for the largest file lost hits in five tests of small caches.
+
+**Still open.** Another tester's cache of 16 MiB still peaks at 16.5 MiB, and one of 32 MiB at 31.8. That run was not traced.
+The expected failure shows one remaining cause: an insert reserves only its bytes, but a segment's first one also creates a file of several pages. Reserving those was not tried.
 
 ## Cost
 

@@ -156,6 +156,16 @@ async fn long_chain_of_cold_keys_ends_in_time_and_its_repeats_continue() {
     }
 }
 
+/// Known issue: journal/bugs/script-fails-with-few-undeclared-keys.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a script may use 100 undeclared keys")]
+async fn known_bug_writing_script_follows_a_chain_of_cold_keys() {
+    let node = start_cold_node(Fault::Latency(Duration::from_millis(10))).await;
+    let script = "local\ti=0\tfor\t_=1,100\tdo\ti=redis.call('GET','{t}'..i)end\treturn\ti";
+    let reply = node.connect().call(&format!("EVAL {script} 1 {{t}}hot")).await;
+    assert_eq!(reply, "$100", "a script may use 100 undeclared keys");
+}
+
 /// Returns whether the script has returned to the write queue, where it occupies the event loop.
 async fn run_long_script_with_changing_keys() -> bool {
     let node = start_cold_node(Fault::Latency(Duration::from_millis(200))).await;

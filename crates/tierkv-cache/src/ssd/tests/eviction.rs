@@ -255,3 +255,21 @@ async fn file_is_not_copied_without_space_on_the_disk_or_in_the_write_buffer() {
         assert_eq!(try_rewrite(file_count, row_count, 1 << 20).await, expected);
     }
 }
+
+/// Known issue: journal/bugs/ssd-cache-exceeds-its-size.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the new files exceed the capacity")]
+async fn known_bug_first_rows_of_many_segments_fit_a_full_cache() {
+    let disk = MemoryDisk::new(1);
+    disk.set_faults(DiskFaults { capacity_bytes: Some(CAPACITY_BYTES), ..DiskFaults::default() });
+    let cache = open_cache(&disk, CAPACITY_BYTES).await;
+    for id in (0..30).map(create_id) {
+        write_segment(&cache, id, &create_rows(id, 0..200, 500), COLD_HEAT).await;
+    }
+    assert_eq!(cache.get_statistics().errors_total, 0);
+    for id in (100..140).map(create_id) {
+        cache.insert_row(NAMESPACE, id, create_row(id, 0, 100).view());
+    }
+    cache.flush().await;
+    assert_eq!(cache.get_statistics().errors_total, 0, "the new files exceed the capacity");
+}
