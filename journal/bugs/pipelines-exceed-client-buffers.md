@@ -3,7 +3,7 @@
 - ID: 0.3/N23
 - State: open
 - Found by: the simulation, in 1 of 3,000 seeds
-- Test: no dependable expected failure; seeds below 1,000 run in `pipelines_stay_within_small_client_buffers` in `tests/simulation/tests/simulation/request_path.rs`
+- Test: the expected failure `known_bug_many_pipelines_stay_within_the_client_buffers` in `crates/tierkv-server/tests/server/flow_control.rs`; seeds below 1,000 run in `pipelines_stay_within_small_client_buffers` in `tests/simulation/tests/simulation/request_path.rs`
 
 ## Symptom
 
@@ -11,12 +11,18 @@ In seed 1098 of the request path, the client buffers reached 3.1 MB with a limit
 
 ## Cause
 
-Not traced for that seed, whose events have changed since. It may have been [the unlimited writes of a stream](forwarded-writes-exceed-client-buffers.md), which showed in the same way.
+The events of that seed have changed since. On a later build, 3,000 further seeds passed. With four clients and 2 MiB in every seed, 1 of 600 reached 1.3 times the limit, and was traced. Three kinds of memory are taken without a check of the limit:
+
+| Memory | Seen |
+|---|---|
+| A connection with buffered input may hold replies of a quarter of its size, because only running that input frees it. Their release copies them into a buffer whose size is a power of two | In that seed: 1 MiB of input, 289 KB of replies and their copy of 262 KB |
+| Each connection's input buffer of 64 KiB, and its 32 commands | In the expected failure |
+| With io_uring, one burst can put 2.1 MB into each socket's buffer before its receive is cancelled | 24 pipelines took a real node of 512 MiB to 1.6 times the limit |
 
 ## Fix
 
-None beyond that one. On one build, the seed passed, and so did about 350 further seeds with small buffers. A few commits later, it reached 2.63 MB, which is 3% above the check's bound.
-So it can be neither a passing test nor a strict expected failure.
+None is complete. Queues [shrink while memory is scarce](full-buffers-time-out-senders.md), and a socket's buffer drops its unused capacity after a burst.
+Replies of a sixteenth of the input, instead of a quarter, changed no peak clearly in four workloads, and were not kept. The minimum of each connection lets it make progress; only a limit on connections would bound it.
 
 The check has allowed a fifth above the limit since it was written. That is the promised margin for peaks of memory: the limits tighten only once the buffers are full, and each connection then finishes its step.
 `reads_of_many_slots_stay_within_the_client_buffers` exceeded that bound by up to 1.3% on two builds. It still failed when a command of many slots waited for three times the size of its parts instead of twice, and for up to half of the buffers instead of a quarter. That change was not kept.

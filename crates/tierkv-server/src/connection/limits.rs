@@ -38,6 +38,20 @@ pub(super) struct Limits {
 }
 
 impl Limits {
+    /// Returns the limits of a connection whose transport buffers `buffer_bytes`, as io_uring does after a burst.
+    /// That buffer is freed, and the client can send again, only once all of its commands have started.
+    #[inline]
+    pub fn widen_for_transport_buffer(self, buffer_bytes: usize) -> Self {
+        const BYTES_PER_COMMAND: usize = 512;
+        let retained_bytes = buffer_bytes / 4;
+        if retained_bytes <= self.retained_bytes {
+            return self;
+        }
+        let unanswered_command_count =
+            self.unanswered_command_count.max(retained_bytes / BYTES_PER_COMMAND);
+        Self { retained_bytes, unanswered_command_count, ..self }
+    }
+
     /// Returns the limits of a backlog whose writes wait for holds. Each hold must release more input than
     /// it reads (A9), but must leave the client buffers room for that read.
     #[cold]
@@ -174,4 +188,18 @@ pub(super) fn exceeds_fair_share(server: &Server, reserved_bytes: usize) -> bool
 pub(super) fn may_start_late_write(batch: &RequestBatch, unanswered_count: usize) -> bool {
     const MAX_UNANSWERED_COUNT: usize = 1024;
     batch.is_late() && unanswered_count < MAX_UNANSWERED_COUNT
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_large_transport_buffer_widens_the_restricted_limits() {
+        for (buffer_bytes, expected) in [(256 << 10, (32, 64 << 10)), (2 << 20, (1024, 512 << 10))]
+        {
+            let limits = RESTRICTED_LIMITS.widen_for_transport_buffer(buffer_bytes);
+            assert_eq!((limits.unanswered_command_count, limits.retained_bytes), expected);
+        }
+    }
 }

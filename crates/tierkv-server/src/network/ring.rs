@@ -213,6 +213,7 @@ impl Ring {
         }
         if !cqueue::more(flags) {
             socket.receive_state = ReceiveState::Idle;
+            socket.shrink_full_input();
         } else if socket.is_input_full() && socket.receive_state == ReceiveState::Armed {
             socket.receive_state = ReceiveState::Cancelling;
             let receive_user_data = (index as u64) << TAG_BIT_COUNT | RECEIVE_TAG;

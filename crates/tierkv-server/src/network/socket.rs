@@ -109,6 +109,14 @@ impl Socket {
         self.update_reservation();
     }
 
+    /// Frees the unused capacity after a burst of input, to which no more is appended.
+    pub fn shrink_full_input(&mut self) {
+        if self.received.len() > 2 * MAX_UNREAD_BYTES {
+            self.received.shrink_to_fit();
+            self.update_reservation();
+        }
+    }
+
     #[inline]
     pub fn consume_input(&mut self, byte_count: usize) {
         self.read_offset += byte_count;

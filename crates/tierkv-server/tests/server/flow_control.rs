@@ -244,3 +244,41 @@ async fn backfills_that_have_filled_the_client_buffers_regain_their_share() {
     assert_eq!(replies.iter().flatten().find(|reply| *reply != "+OK"), None);
     assert!(start_time.elapsed() < Duration::from_secs(5), "{:?}", start_time.elapsed());
 }
+
+/// Known issue: journal/bugs/full-buffers-time-out-senders.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the sender timed out")]
+async fn known_bug_backfill_sends_a_megabyte_within_a_client_timeout_while_the_buffers_are_full() {
+    let config = ServerConfig { client_buffer_bytes: 2 << 20, ..ServerConfig::default() };
+    let node = start_single_node(config).await;
+    let mut idle_clients = Vec::from_iter((0..40).map(|_| node.connect()));
+    for client in &mut idle_clients {
+        client.run_pipeline(&["MULTI".into(), format!("SET key {:060000}", 0)]).await;
+    }
+    let writes = Vec::from_iter((0..10_000).map(|row| format!("SET {row} {:0100}", 0)));
+    let start_time = Instant::now();
+    let replies = node.connect_to_port(Port::Proxy).run_pipeline(&writes).await;
+    assert_eq!(replies.iter().find(|reply| *reply != "+OK"), None);
+    assert!(start_time.elapsed() < Duration::from_secs(5), "the sender timed out");
+}
+
+/// Known issue: journal/bugs/pipelines-exceed-client-buffers.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the client buffers exceed their limit")]
+async fn known_bug_many_pipelines_stay_within_the_client_buffers() {
+    const LIMIT_BYTES: usize = 2 << 20;
+    let config = ServerConfig { client_buffer_bytes: LIMIT_BYTES, ..ServerConfig::default() };
+    let node = start_single_node(config).await;
+    let pipelines = join_all((0..48).map(async |prefix| {
+        let writes = (0..500).map(|row| format!("SET {prefix}:{row} {:01000}", 0));
+        node.connect_to_port(Port::Proxy).run_pipeline(&Vec::from_iter(writes)).await
+    }));
+    let check_buffers = async {
+        loop {
+            let used_bytes = node.server.get_client_buffer_bytes();
+            assert!(used_bytes <= LIMIT_BYTES / 5 * 6, "the client buffers exceed their limit");
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! { biased; _ = pipelines => {}, () = check_buffers => {} }
+}

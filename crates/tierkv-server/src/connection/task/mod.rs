@@ -193,7 +193,10 @@ impl<T: Transport> Connection<T> {
         self.session.proxy.iter_mut().for_each(|proxy| proxy.is_contended = is_contended);
         let is_held = is_contended && self.reader.is_backlog_held();
         let get_budget = |session: &Session| {
-            let limits = get_limits(session, &self.reservation, input_bytes);
+            let mut limits = get_limits(session, &self.reservation, input_bytes);
+            if session.is_authenticated() {
+                limits = limits.widen_for_transport_buffer(self.transport.get_input_size_bytes());
+            }
             Budget {
                 limits: if is_held {
                     limits
