@@ -15,7 +15,7 @@ The close that lets a load balancer choose another node took a connection with a
 
 ## Fix
 
-A partitioned node closes only a connection without a transaction or a watch. After an expired write, an open transaction delays the close by up to `write_timeout`, as in a drain.
+A partitioned node closes only a connection without a transaction or a watch. A failed watch does not count, because libraries never end it; a tester found that in the first version. After an expired write, an open transaction delays the close by up to `write_timeout`, as in a drain.
 
 ## Cost
 

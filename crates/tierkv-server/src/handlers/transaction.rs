@@ -67,6 +67,14 @@ impl Session {
         command_bytes.max(self.watched_keys.size_bytes) > SMALL_TRANSACTION_BYTES
     }
 
+    /// Returns whether the client may still send an `EXEC` that commits. After a failed `WATCH`, libraries
+    /// send no `UNWATCH`.
+    pub fn has_usable_transaction_state(&self) -> bool {
+        self.is_in_transaction()
+            || (self.has_transaction_state()
+                && !self.proxy.as_ref().is_some_and(|proxy| proxy.has_watch_failed()))
+    }
+
     pub(crate) fn abort_transaction(&mut self) {
         if let Some(transaction) = &mut self.transaction {
             **transaction = OpenTransaction { is_aborted: true, ..OpenTransaction::default() };

@@ -291,6 +291,11 @@ async fn partitioned_entry_node_becomes_unready_and_closes_its_connections() {
     assert!(client.call(&command).await.starts_with("-UNAVAILABLE"));
     assert_eq!(client.receive_replies(1).await, [CLOSED]);
 
+    let mut client = nodes[0].connect_to_port(Port::Proxy);
+    assert!(client.call(&command.replace("GET", "WATCH")).await.starts_with("-UNAVAILABLE"));
+    let replies = tokio::time::timeout(Duration::from_secs(1), client.receive_replies(1)).await;
+    assert_eq!(replies.unwrap(), [CLOSED]);
+
     // After a reconnect, the client would send the rest of its transaction without `MULTI`.
     let mut client = nodes[0].connect_to_port(Port::Proxy);
     client.check_pipeline(&[(&command, "-UNAVAILABLE"), ("MULTI", "+OK")]).await;

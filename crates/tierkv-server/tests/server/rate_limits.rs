@@ -414,3 +414,16 @@ async fn expiry_commands_of_refused_writes_take_no_tokens() {
     .await;
     assert!((30..45).contains(&success_counts.iter().sum::<usize>()), "{success_counts:?}");
 }
+
+/// A doubling of its input from 8 MiB would restrict the connection to 32 writes for each commit.
+#[tokio::test(start_paused = true)]
+async fn input_that_waits_for_the_rate_limit_does_not_slow_its_connection() {
+    let mut deployment = create_deployment();
+    deployment.server_config.client_buffer_bytes = 20 << 20;
+    let [node] = deployment.start_nodes().await;
+    let mut client = connect_as(&node, Port::Proxy, "fast").await;
+    let writes = Vec::from_iter((0..70_000).map(|index| format!("SET k{index} {:0400}", 0)));
+    let start_time = Instant::now();
+    assert!(client.run_pipeline(&writes).await.iter().all(|reply| reply == "+OK"));
+    assert!(start_time.elapsed() < Duration::from_secs(71), "{:?}", start_time.elapsed());
+}

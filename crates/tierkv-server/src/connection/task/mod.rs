@@ -297,7 +297,17 @@ impl<T: Transport> Connection<T> {
         }
         reader.shrink_after_check(session);
         let limits = if session.is_authenticated() { &DEFAULT_LIMITS } else { &RESTRICTED_LIMITS };
-        if !reader.make_space(limits, &mut self.reservation, stall == Stall::Input) {
+        let max_growth_bytes = if stall == Stall::Commands {
+            reader.get_max_growth_bytes(session)
+        } else {
+            usize::MAX
+        };
+        if !reader.make_space(
+            limits,
+            &mut self.reservation,
+            stall == Stall::Input,
+            max_growth_bytes,
+        ) {
             if stall == Stall::Input {
                 record_probe("server.request_refused_for_memory");
                 session.replies.push_failure(CommandLabel::INVALID, Failure::ClientBuffersFull);

@@ -388,7 +388,7 @@ impl<T: Transport> Connection<T> {
     /// a load balancer can give the client another node.
     fn check_partition(&mut self) -> bool {
         // After a reconnect, a client would send the rest of its transaction without `MULTI` or its watch.
-        let is_idle = self.is_idle() && !self.session.has_transaction_state();
+        let is_idle = self.is_idle() && !self.session.has_usable_transaction_state();
         if self.session.is_closing || !is_idle || !self.has_found_no_owner() {
             return false;
         }
