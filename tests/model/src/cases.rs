@@ -255,6 +255,11 @@ pub fn list_cases() -> Vec<Case> {
         crate::ended_data::EndedData,
         crate::ended_data::DEFECTS,
     ));
+    cases.extend(list_small_cases(
+        "copy tests",
+        crate::copy_tests::CopyTests,
+        crate::copy_tests::DEFECTS,
+    ));
     cases.extend(list_small_cases("ingest", crate::ingest::Ingest, crate::ingest::DEFECTS));
     cases.extend(list_small_cases(
         "erase blocks",

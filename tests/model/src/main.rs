@@ -15,6 +15,7 @@ mod backup_sources;
 mod cases;
 mod checker;
 mod clock;
+mod copy_tests;
 mod coverage;
 mod damage;
 mod delete_holds;

@@ -1,0 +1,153 @@
+//! When a starting node may discard the commits of its cache directory (T5).
+//!
+//! Location 0 is the original. Process 0 owns the directory, and the others are peers with new disks.
+//! Time counts the starts of processes.
+
+use crate::checker::{ENVIRONMENT, Protocol, Steps, find_first_violation};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Defect {
+    IgnoreFormerLocation,
+    InheritFromStoppedProcess,
+    OverlapCountsInPlace,
+}
+
+pub const DEFECTS: &[Defect] = &[
+    Defect::IgnoreFormerLocation,
+    Defect::InheritFromStoppedProcess,
+    Defect::OverlapCountsInPlace,
+];
+
+const MAX_START_COUNT: u8 = 4;
+
+#[derive(Clone, Copy)]
+pub struct CopyTests(pub Option<Defect>);
+
+#[derive(Clone, Copy, Debug, Hash, PartialEq)]
+struct Peer {
+    start_time: u8,
+    service_start_time: u8,
+    has_seen_delete: bool,
+}
+
+#[derive(Clone, Debug, Default, Hash, PartialEq)]
+struct Bucket {
+    peers: [Option<Peer>; 2],
+    /// That of the latest peer to stop.
+    stopped_service_start_time: Option<u8>,
+    has_delete: bool,
+}
+
+#[derive(Clone, Copy, Debug, Hash, PartialEq)]
+struct Directory {
+    location: usize,
+    start_time: u8,
+    /// The original was in service when this directory's process started.
+    is_concurrent: bool,
+}
+
+#[derive(Clone, Debug, Default, Hash, PartialEq)]
+pub struct State {
+    time: u8,
+    buckets: [Bucket; 2],
+    directory: Option<Directory>,
+    has_discarded: bool,
+    has_used_overlap: bool,
+    has_lost_delete: bool,
+}
+
+impl CopyTests {
+    fn has_defect(&self, defect: Defect) -> bool {
+        self.0 == Some(defect)
+    }
+
+    fn add_peer_steps(&self, steps: &mut Steps<'_, State>, location: usize, index: usize) {
+        let (actor, bucket) = (1 + 2 * location + index, &steps.state.buckets[location]);
+        let Some(peer) = bucket.peers[index] else {
+            let inherited_time = (bucket.stopped_service_start_time)
+                .filter(|_| self.has_defect(Defect::InheritFromStoppedProcess));
+            if steps.state.time < MAX_START_COUNT {
+                steps.add(actor, "starts", |state| {
+                    state.time += 1;
+                    state.buckets[location].peers[index] = Some(Peer {
+                        start_time: state.time,
+                        service_start_time: inherited_time.unwrap_or(state.time),
+                        has_seen_delete: bucket.has_delete,
+                    });
+                });
+            }
+            return;
+        };
+        steps.add(actor, "stops", |state| {
+            state.buckets[location].peers[index] = None;
+            state.buckets[location].stopped_service_start_time = Some(peer.service_start_time);
+        });
+        if let Some(other) = bucket.peers[1 - index] {
+            let service_start_time = peer.service_start_time.min(other.service_start_time);
+            steps.add(actor, "receives a comparison of digests", |state| {
+                state.buckets[location].peers[index] = Some(Peer { service_start_time, ..peer });
+            });
+        }
+    }
+
+    fn add_discard_step(&self, steps: &mut Steps<'_, State>, last: Directory, location: usize) {
+        let (bucket, is_in_place) = (&steps.state.buckets[location], last.location == location);
+        let is_registered = is_in_place && bucket.has_delete;
+        let is_copy_of_last = (last.location, location) == (0, 1);
+        if is_registered || (is_copy_of_last && !self.has_defect(Defect::IgnoreFormerLocation)) {
+            return;
+        }
+        let counts_overlap = !is_in_place || self.has_defect(Defect::OverlapCountsInPlace);
+        for peer in bucket.peers.iter().flatten() {
+            let is_older = peer.start_time < last.start_time;
+            if is_older || (counts_overlap && peer.service_start_time < last.start_time) {
+                // Only the delete of a test beside the running original may be forgotten.
+                let is_test = (last.location, location) == (1, 0) && last.is_concurrent;
+                steps.add(0, "starts, and discards its commits", |state| {
+                    (state.has_discarded, state.has_used_overlap) = (true, !is_older);
+                    state.has_lost_delete = !is_test && !peer.has_seen_delete;
+                });
+            }
+        }
+    }
+}
+
+impl Protocol for CopyTests {
+    type State = State;
+
+    fn create_initial_state(&self) -> State {
+        State::default()
+    }
+
+    fn add_steps(&self, steps: &mut Steps<'_, State>) {
+        if steps.state.has_discarded {
+            return;
+        }
+        for location in 0..2 {
+            (0..2).for_each(|index| self.add_peer_steps(steps, location, index));
+            steps.add(ENVIRONMENT, "an old copy is restored in place", |state| {
+                state.buckets[location].has_delete = false
+            });
+            match steps.state.directory {
+                Some(last) => self.add_discard_step(steps, last, location),
+                None => steps.add(0, "starts, deletes a key, and stops", |state| {
+                    state.time += 1;
+                    let is_concurrent = state.buckets[0].peers != [None; 2];
+                    state.directory =
+                        Some(Directory { location, start_time: state.time, is_concurrent });
+                    let bucket = &mut state.buckets[location];
+                    bucket.has_delete = true;
+                    bucket.peers.iter_mut().flatten().for_each(|peer| peer.has_seen_delete = true);
+                }),
+            }
+        }
+    }
+
+    fn find_violation(&self, state: &State) -> Option<&'static str> {
+        find_first_violation([(state.has_lost_delete, "no node remembers an acknowledged delete")])
+    }
+
+    fn is_goal(&self, state: &State) -> bool {
+        state.has_discarded && state.has_used_overlap
+    }
+}
