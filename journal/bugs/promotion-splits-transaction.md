@@ -1,6 +1,6 @@
 # A promotion can keep one row of a transaction, and lose the others
 
-- ID: 0.3/tools2-3, 0.3/journal-check-1, 0.3/journal-check-3, 0.3/journal-check-4
+- ID: 0.3/tools2-3, 0.3/journal-check-1, 0.3/journal-check-3, 0.3/journal-check-4, 0.3/journal-check-5
 - State: partly fixed
 - Found by: an independent model tester of the operator's tools
 - Test: `tests/simulation/tests/simulation/backups/transactions.rs`; `test_promotion_applies_no_transaction_in_part` and the expected failure `test_known_bug_promotion_applies_no_transaction_of_a_former_owner_in_part` in `tests/known_bugs/test_backups.py`
@@ -25,7 +25,7 @@ The bug remains if the namespace changes its owner between the transaction and t
 
 `promote --cutover` is not affected.
 
-A second model tester found two flaws of the first version, which are fixed. It kept rows of any size, so small deletes uploaded 1,280 times their former bytes, and some failed (0.3/journal-check-1). It could also journal two versions of a row under one batch (0.3/journal-check-3).
+A second model tester found three flaws of the first version, which are fixed. It kept rows of any size, so small deletes uploaded 1,280 times their former bytes, and some failed (0.3/journal-check-1). It could also journal two versions of a row under one batch (0.3/journal-check-3). And the kept rows counted as the backlog of an outage, which added a round trip to larger commits (0.3/journal-check-5).
 
 ## Cost
 

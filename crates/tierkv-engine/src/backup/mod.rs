@@ -99,6 +99,15 @@ impl JournaledBackup {
 }
 
 impl Engine {
+    /// Returns the write queue's memory without the rows that it holds for the backup, which delay no commit.
+    pub(crate) fn get_backlog_bytes(&self) -> usize {
+        let link =
+            self.backup.get_link().filter(|_| !is_bug_planted("backup_rows_count_as_backlog"));
+        self.queue_memory
+            .get_used_bytes()
+            .saturating_sub(link.map_or(0, |link| link.get_queued_bytes()))
+    }
+
     fn start_fence_task(&self, location: &BackupLocation) -> Option<Task<()>> {
         let former_store = FormerStore {
             env: self.env.clone(),

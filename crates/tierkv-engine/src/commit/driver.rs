@@ -123,7 +123,7 @@ impl<S: LogSource> Driver<S> {
                     let mut log = self.take_log(plan).await;
                     log.encode().await;
                     let is_backlogged = log.get_encoded_length() > MAX_BACKLOG_EMBEDDED_BYTES
-                        && self.source.get_engine().queue_memory.get_used_bytes() > BACKLOG_BYTES;
+                        && self.source.get_engine().get_backlog_bytes() > BACKLOG_BYTES;
                     let log_bytes =
                         if is_backlogged { usize::MAX } else { log.get_encoded_length() };
                     if self.sequencer.confirm_embedding(log_bytes) {

@@ -51,7 +51,9 @@ fn rows_of_a_transaction_undo_no_later_delete_or_copied_write() {
 
 #[test]
 fn rows_of_transactions_have_a_memory_limit_and_end_with_a_pass() {
-    check_scenario(create_parameters(1), |world| async move {
+    let mut parameters = Parameters { namespace_count: 1, ..create_parameters(1) };
+    parameters.node.engine.write_queue_bytes = 1 << 30;
+    check_rule("backup_rows_count_as_backlog", parameters, |world| async move {
         let mut client = create_accounts(&world).await;
         let engine = world.get_process(0).get_node().unwrap().engine.clone();
         let value = "x".repeat(8000);
@@ -62,7 +64,10 @@ fn rows_of_transactions_have_a_memory_limit_and_end_with_a_pass() {
             run_commands(&mut client, &format!("MSET{}", String::from_iter(rows))).await;
         }
         let byte_count = engine.get_statistics().backup_queue_bytes;
-        assert!((1 << 20..=32 << 20).contains(&byte_count), "{byte_count}");
+        assert!((24 << 20..=32 << 20).contains(&byte_count), "{byte_count}");
+        sleep(5 * SECOND).await;
+        run_commands(&mut client, &format!("SET key {}", value.repeat(3))).await;
+        assert!(world.monitor.list_heads()[0].logs.last().unwrap().embedded_copy.is_some());
         run_commands(&mut client, "HDEL {a}debit note").await;
         run_one_pass(&world).await.unwrap();
         sleep(5 * SECOND).await;
