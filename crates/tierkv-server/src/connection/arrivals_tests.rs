@@ -150,3 +150,16 @@ fn check_of_a_drained_backlog_renews_the_timeout_unless_it_finds_a_close() {
         assert_eq!(tracker.refresh_arrival(arrival).time, get_time(expected_ms));
     }
 }
+
+#[test]
+fn input_that_was_buffered_during_a_rate_wait_becomes_overdue_later() {
+    for (read_ms, probe_ms, expected) in
+        [(100, 3000, false), (100, 3200, true), (1200, 3200, false)]
+    {
+        let (mut tracker, get_time) = create_tracker();
+        tracker.record_read(100, get_time(100), get_time(read_ms));
+        tracker.mark_overdue_input(Duration::from_secs(3), get_time(1100));
+        tracker.record_probe(None, get_time(probe_ms));
+        assert_eq!(tracker.get_arrival().is_connection_closed, expected, "{read_ms}, {probe_ms}");
+    }
+}
