@@ -1,7 +1,7 @@
 # Concurrent pipelines of the same keys expire on a busy node
 
 - ID: 0.3/gate-check-1
-- State: fixed; it was a side effect of the fix of [contended backlogs](contended-backlog-is-slow-or-refused.md)
+- State: partly fixed; a side effect of the fix of [contended backlogs](contended-backlog-is-slow-or-refused.md)
 - Found by: an independent model tester of the fixes
 - Test: `closed_window_renews_the_timeout_during_a_check` and `check_of_a_drained_backlog_renews_the_timeout_unless_it_finds_a_close` in `crates/tierkv-server/src/connection/arrivals_tests.rs`; `check_reads_a_full_receive_buffer_within_a_reservation` in `backlog_check.rs` beside it
 
@@ -25,7 +25,7 @@ Five to seven clients then still failed in 4 of 4 runs. A trace showed three fur
 | The kernel held over 30 MB, and opened its window only after most was read. The check read 16 MB/s, and copied its buffer for each MiB | The reads and the buffer grow by a quarter |
 | Once the checks had read the whole pipeline, further ones renewed no deadline | They do, unless they find a close |
 
-With a test build and all processes on four busy cores, 5 of 5 runs of six or seven clients then passed. A node [with far less CPU time](writes-fail-without-cpu-time.md) still fails pipelines, also of different keys.
+With a test build and all processes on four busy cores, 6 of 7 runs of six or seven clients then passed. In the other, behind the shipped balancer, one of seven pipelines expired; that is not traced. A node [with far less CPU time](writes-fail-without-cpu-time.md) still fails pipelines, also of different keys.
 
 ## Cost
 
