@@ -25,7 +25,7 @@ Five to seven clients then still failed in 4 of 4 runs. A trace showed three fur
 | The kernel held over 30 MB, and opened its window only after most was read. The check read 16 MB/s, and copied its buffer for each MiB | The reads and the buffer grow by a quarter |
 | Once the checks had read the whole pipeline, further ones renewed no deadline | They do, unless they find a close |
 
-With a test build and all processes on four busy cores, 6 of 7 runs of six or seven clients then passed. In the other, behind the shipped balancer, one of seven pipelines expired; that is not traced. A node [with far less CPU time](writes-fail-without-cpu-time.md) still fails pipelines, also of different keys.
+With a test build and all processes on four busy cores, 6 of 7 runs of six or seven clients then passed. In the other, behind the shipped balancer, one of seven pipelines expired; that is not traced, and has no expected failure. On simulated time, 21 workloads of 5 to 20 such pipelines, with up to 45 ms for each pass over the node's tasks, all passed. A node [with far less CPU time](writes-fail-without-cpu-time.md) still fails pipelines, also of different keys.
 
 ## Cost
 
