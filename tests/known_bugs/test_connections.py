@@ -64,7 +64,8 @@ def test_forwarded_write_is_answered_in_time_on_a_slow_link(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     subprocess.run(["ip", "link", "set", "lo", "mtu", "1500", "gso_max_segs", "1"], check=True)
-    deployment.create_cluster(2, 2, threads=1)
+    # The reply is due after 3.2 s. With the default, a busy machine would have only 0.2 s to spare.
+    deployment.create_cluster(2, 2, threads=1, write_timeout="2s")
     [tag] = deployment.list_tags([1])
     deployment.retry_commands([("SET", f"{tag}large", "x" * 10**6)])
     rules = f"""
