@@ -4,27 +4,14 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 
 | State | ID | Bug |
 |---|---|---|
-| open | 0.3/cache-check-5, 0.3/cache-check-6 | [A read waits for the cold script before it, so pipelines of such pairs are late or fail](reads-wait-for-cold-scripts.md) |
-| open | 0.3/core2-4 | [On a slow peer link, the reply to a forwarded write has no time limit](slow-link-delays-forwarded-write.md) |
-| open | 0.3/failover-check-2 | [An old copy at another location is served, although nodes that joined after it remember later deletes](old-copy-at-another-location-is-served.md) |
-| open | 0.3/last-check-1 | [A committed transaction can count as a lost watch, and fail other clients' transactions](committed-exec-counts-as-lost-watch.md) |
-| open | 0.3/last-check-2 | [Reads of large values run far ahead of `max_commands_per_second`](large-replies-escape-rate-limit.md) |
-| open | 0.3/last-check-4 | [A backfill of small transactions gets `OOM` instead of being slowed](backfill-of-transactions-gets-oom.md) |
-| open | 0.3/leads-14 | [The deletes of an epoch's last journal object return if the backup loses it](last-journal-object-is-lost-unnoticed.md) |
-| open | 0.3/migrate-interrupt | [`migrate` fails if it is suspended while it waits for its source](paused-migration-fails.md) |
+| open | 0.3/guard-check-3 | [Beside a lost manifest, `node forget` needs `--exited` even after a clean stop](forget-refuses-beside-lost-manifest.md) |
 | open | 0.3/N23 | [Long pipelines took a node to 1.5 times `client_buffer_limit`](pipelines-exceed-client-buffers.md) |
 | open | 0.3/N3 | [An undeclared client loses its `WATCH` in a reconnect that no running node has seen](unseen-reconnect-loses-watch.md) |
-| open | 0.3/N30 | [In an outage, a write to an owner that fails closes its connection](lost-write-in-outage-closes-connection.md) |
-| open | 0.3/N39, 0.3/N44 | [`restore` exits 1 for keys that it cannot prove restored, and other limits of the tools](restore-reports-conservatively.md) |
 | open | 0.3/N5 | [A declared client's committed transaction can end with `NOWATCH`](resent-exec-gets-nowatch.md) |
 | open | 0.3/N54 | [A long pipeline of reads fails if each load takes 600 ms](slow-loads-fail-long-pipeline.md) |
 | open | 0.3/operator-7 | [A key that is erased in format 1 takes writes after `tierkv upgrade`](erasure-in-format-1-gets-no-block.md) |
-| open | 0.3/other-proxy-backlog | [Behind a proxy with large buffers, an abandoned backlog can undo later writes](backlog-behind-other-proxy.md) |
-| open | 0.3/rate-limit-refusal | [A rate limit refuses commands that would wait over 4.5 s](rate-limit-refuses-many-connections.md) |
-| open | 0.3/second-failure | [A failover can take up to 4 s, above all just after another node's return](second-failure-fails-over-late.md) |
+| open | 0.3/relay-check-4 | [Three broken paths to one of eight nodes eject it repeatedly](several-broken-paths-eject-node-repeatedly.md) |
 | open | 0.3/slow-backlog | [A slow backlog that is contended for long gets errors](slow-contended-backlog-exhausts-buffers.md) |
-| open | 0.3/tools2-3 | [A promotion can keep one row of a transaction, and lose the others](promotion-splits-transaction.md) |
-| open | 0.3/tools2-5 | [A restore that is killed after its snapshot's expiry stays half applied](killed-restore-outlives-snapshot.md) |
 | open | 0.3/warm-up-1 | [A planned move can miss hot rows that were written at the very start of an epoch](planned-move-misses-early-rows.md) |
 | open | K18 | [A node that lacks CPU time fails pipelined writes instead of slowing them](writes-fail-without-cpu-time.md) |
 | open | K20 | [A rolling restart and growth fail a few writes](planned-moves-fail-writes.md) |
@@ -35,43 +22,51 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | open | test-core-8 | [An outage during the commit of a bulk import ends the reads of rows that only RAM cached](outage-during-ingest-commit.md) |
 | open | tiers-5 | [On a cold node, one lost small segment makes most of its namespace `CORRUPT`](lost-segment-hides-older-keys.md) |
 | open | x-clients-2 | [A rolling restart fails concurrent calls of a node-redis cluster client](node-redis-reload-fails-commands.md) |
-| partly fixed | 0.3/backup-check-1 | [A copy with the address of the source writes the original's journal](copy-at-equal-address-writes-journal.md) |
+| partly fixed | 0.3/backup-check-1, 0.3/export-check-3 | [A copy with the address of the source writes the original's journal](copy-at-equal-address-writes-journal.md) |
 | partly fixed | 0.3/backup-check-3 | [A node that cannot reach the recorded endpoint of the source fails every delete](unreachable-source-endpoint-fails-deletes.md) |
 | partly fixed | 0.3/backup-check-6 | [A late upload to the backup revives a flushed script](late-script-upload-survives-flush.md) |
 | partly fixed | 0.3/backup-check-7 | [A backup that was forgotten while unreachable can be promoted without the later deletes](forgotten-backup-can-be-promoted.md) |
 | partly fixed | 0.3/clients-3, 0.3/limits-check-4 | [`ONCE` in a transaction shifts the replies of redis-py, node-redis and GLIDE](once-shifts-transaction-replies.md) |
 | partly fixed | 0.3/clients2-4 | [After ioredis's `disconnect()`, its backlog replaces later writes](half-closed-backlog-replaces-later-write.md) |
+| partly fixed | 0.3/clients3-4 | [With full client buffers, backfills time out in sending, and apply twice](full-buffers-time-out-senders.md) |
+| partly fixed | 0.3/clients3-6 | [One client's long read-only scripts delayed a planned move, and failed other clients' writes](long-scripts-delay-planned-move.md) |
 | partly fixed | 0.3/cluster-15, 0.3/N27, 0.3/failover-check-4 | [With `presume_exit`, a rebooted witness does not end a block promptly](rebooted-witness-does-not-end-block.md) |
 | partly fixed | 0.3/connectors-2, 0.3/core-check-3 | [A pooled connection was refused for only one caller's lost watch](pooled-connection-passes-lost-watch.md) |
+| partly fixed | 0.3/failover-check-2, 0.3/relay-check-1 | [An old copy at another location is served, although nodes that joined after it remember later deletes](old-copy-at-another-location-is-served.md) |
 | partly fixed | 0.3/gate-check-1 | [Concurrent pipelines of the same keys expire on a busy node](concurrent-backlogs-expire.md) |
 | partly fixed | 0.3/history-4, 0.3/clients-13 | [After a pause of the load balancer, an abandoned write replaces a later one](paused-balancer-replaces-later-write.md) |
-| partly fixed | 0.3/leads-17 | [The import of an export removed the only copy of a moved member](import-removes-moved-member.md) |
 | partly fixed | 0.3/N18 | [While an erase prefix is added, a `DEL` erases without `allow_erase`](delete-erases-while-prefix-is-added.md) |
 | partly fixed | 0.3/N28 | [In a cold start, reads on the endpoint took over 2 s](cold-reads-exceed-two-seconds.md) |
-| partly fixed | 0.3/N42, 0.3/failover-check-3 | [One broken path between two nodes failed its commands for as long as it lasted](broken-peer-path-fails-commands.md) |
+| partly fixed | 0.3/N39, 0.3/N44 | [`restore` exits 1 for keys that it cannot prove restored, and other limits of the tools](restore-reports-conservatively.md) |
+| partly fixed | 0.3/N42 | [One broken path between two nodes failed its commands for as long as it lasted](broken-peer-path-fails-commands.md) |
+| partly fixed | 0.3/other-proxy-backlog | [Behind a proxy with large buffers, an abandoned backlog can undo later writes](backlog-behind-other-proxy.md) |
 | partly fixed | 0.3/replicas-2 | [Some namespaces of a lost zone have no usable replica](lost-zone-has-no-usable-replicas.md) |
 | partly fixed | 0.3/replicas-5 | [Replicas took more than 8% of `memory_limit`](replicas-exceed-memory-share.md) |
-| partly fixed | 0.3/storage-1 | [A small SSD cache briefly exceeds `disk_cache`](ssd-cache-exceeds-its-size.md) |
+| partly fixed | 0.3/storage-1, 0.3/forward-check-4 | [A small SSD cache briefly exceeds `disk_cache`](ssd-cache-exceeds-its-size.md) |
 | partly fixed | 0.3/tools-5 | [A joined CSV file stored values in the wrong fields](import-misses-renamed-header.md) |
+| partly fixed | 0.3/tools2-3, 0.3/journal-check-1, 0.3/journal-check-3, 0.3/journal-check-4, 0.3/journal-check-5 | [A promotion can keep one row of a transaction, and lose the others](promotion-splits-transaction.md) |
 | partly fixed | 0.3/values-6, 0.3/values-7, 0.3/outside-4 | [A script failed with 40 undeclared keys, or with one random one](script-fails-with-few-undeclared-keys.md) |
 | partly fixed | cluster-7, 0.3/N36 | [Nodes that were cut off took namespaces from healthy ones](cut-off-nodes-take-namespaces.md) |
 | partly fixed | K11 | [Real damage keeps the damage from wrong 404s from being withdrawn](real-damage-blocks-withdrawal.md) |
 | partly fixed | K14 | [Writes kept failing on an HTTP store that accepts connections slowly](slow-accepts-stop-writes.md) |
 | partly fixed | K15 | [A cold start under request caps has late reads and stalled takeovers](cold-start-under-request-caps.md) |
-| partly fixed | K16 | [`APPEND` and `SETRANGE` of cold large rows passed `memory_limit` and the queue limit](cold-large-rows-exceed-memory-limit.md) |
+| partly fixed | K16, 0.3/N24 | [`APPEND` and `SETRANGE` of cold large rows passed `memory_limit` and the queue limit](cold-large-rows-exceed-memory-limit.md) |
 | partly fixed | K2, f-server-1, f-server-2, f-server-3, f-server-4 | [An abandoned write can restore a deleted key or replace a later write if its close is hidden](abandoned-write-with-hidden-close.md) |
 | partly fixed | K21 | [A cluster of 1,000 nodes never became stable](thousand-nodes-are-unstable.md) |
 | partly fixed | K26 | [Password guesses were not limited across connections, and the default ledger key is in the bucket](unlimited-guesses-of-passwords-and-deleted-keys.md) |
 | partly fixed | N17 | [A user with the role `read` blocked an event loop for up to 0.5 s with each script](read-only-script-blocks-event-loop.md) |
-| partly fixed | N8 | [The import of the cluster's own export restored trimmed and expired data](import-restores-trimmed-and-expired-data.md) |
-| partly fixed | operator-8, tiers-2 | [A restore test with a node's usual cache directory later blocked the live cluster](rollback-guard-shared-with-copy.md) |
+| partly fixed | N8, 0.3/export-check-4, 0.3/tools3-4 | [The import of the cluster's own export restored trimmed and expired data](import-restores-trimmed-and-expired-data.md) |
+| partly fixed | operator-8, tiers-2, 0.3/N35 | [A restore test with a node's usual cache directory later blocked the live cluster](rollback-guard-shared-with-copy.md) |
 | partly fixed | t-clients-5, g-server-2, g-server-3 | [The health check of redis-py lost its `WATCH`](health-check-loses-watch.md) |
 | partly fixed | test-cluster-4 | [A restart with wiped disks on the same machines needed an operator](proof-of-exit-is-lost.md) |
 | partly fixed | test-scan-4 | [redis-py 7 lost its `WATCH` in a graceful stop if the application repeated a refused read](repeated-read-loses-watch.md) |
 | no fix exists | 0.3/clients2-3 | [A timed-out pipeline of `redis.asyncio` keeps running, and restores deleted keys](asyncio-pipeline-outlasts-timeout.md) |
 | no fix exists | 0.3/N37, 0.3/N58 | [On the shard port, a restart of the entry node fails calls of some libraries](entry-restart-fails-calls.md) |
+| no fix exists | 0.3/N40 | [In a long pipeline, a cold read can fail late, or fail because another one did](long-pipeline-misses-read-deadline.md) |
 | no fix exists | 0.3/N41 | [An outage ends cached reads after two hours, fails reads of renewed keys, and keeps nodes from starting](outage-limits-cached-reads.md) |
+| no fix exists | 0.3/N43 | [Two guards refuse healthy clients](healthy-client-counts-as-abandoned.md) |
 | no fix exists | 0.3/N9 | [`migrate` counts a collection that a trim empties as a deleted key](migration-counts-emptied-collection-as-deleted.md) |
+| no fix exists | 0.3/rate-limit-refusal | [A rate limit refuses commands that would wait over 4.5 s](rate-limit-refuses-many-connections.md) |
 | no fix exists | commit-7 | [On MinIO, a death during a manifest upload delays failover by 30 s](minio-locks-manifest-during-upload.md) |
 | no fix exists | ioredis-order-1 | [After a crash, the cluster client of ioredis reorders concurrent calls](ioredis-reorders-calls.md) |
 | no fix exists | K10 | [A stock client resends a write whose reply was lost, and it applies twice](clients-resend-writes.md) |
@@ -86,6 +81,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | 0.3/assumptions-5 | [A lifecycle rule that was added to the backup's bucket was never noticed](backup-lifecycle-rule-is-unnoticed.md) |
 | fixed | 0.3/assumptions-6 | [`--to-region` and `--output-region` silently turned off `kms_key_id`](second-bucket-drops-kms-key.md) |
 | fixed | 0.3/assumptions-7 | [`init` could accept Intelligent-Tiering's archive tiers](archive-tiers-have-another-root-element.md) |
+| fixed | 0.3/backlog-check-2, 0.3/backlog-check-5 | [A rate-limited backfill fills the client buffers, and runs far below its rate](read-ahead-slows-limited-backfill.md) |
 | fixed | 0.3/backup-1, 0.3/backup-2, 0.3/backup-3, 0.3/leads-9 | [A copy of the bucket wrote to the original's backup](copy-of-bucket-uses-original-backup.md) |
 | fixed | 0.3/backup-10 | [A cutover accepted a corrupt backup, and retired the intact source](cutover-accepts-corrupt-backup.md) |
 | fixed | 0.3/backup-14, 0.3/backup-15, 0.3/backup-16 | [A paused repair, promotion or pass uploaded erased rows after `complete`](paused-tools-upload-erased-rows.md) |
@@ -99,7 +95,9 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | 0.3/backup-7 | [A cutover lost the last commit behind a torn head](cutover-omits-following-logs.md) |
 | fixed | 0.3/backup-8, 0.3/leads-3, 0.3/leads-16 | [Tools took a 404 of a registration for a stopped node](missing-registration-counts-as-stopped.md) |
 | fixed | 0.3/backup-9, 0.3/backup-12, 0.3/backup-13 | [A late PUT stored erased bytes in the backup after `complete`](late-upload-to-backup-outlasts-receipt.md) |
+| fixed | 0.3/backup-check-2, 0.3/journal-check-2 | [A backup that moved to another server left a copy that no erasure reached](moved-backup-leaves-untracked-copy.md) |
 | fixed | 0.3/backup-check-5 | [A pass fails on a crashed cluster whose record has changed](crashed-cluster-is-not-copied-after-configure.md) |
+| fixed | 0.3/cache-check-5, 0.3/cache-check-6 | [A read waited for the cold script before it, so pipelines of such pairs were late or failed](reads-wait-for-cold-scripts.md) |
 | fixed | 0.3/clients-10 | [With TLS, fetches with a timeout of 25 ms took 1.6 s](tls-context-delays-fetch.md) |
 | fixed | 0.3/clients-11 | [The Python package stopped hedging after a balancer had sent 12 connections to one node](hedging-stops-after-leastconn.md) |
 | fixed | 0.3/clients-14 | [Behind the shipped haproxy, busy clients hung after their node's machine was lost](haproxy-keeps-connections-of-lost-node.md) |
@@ -115,6 +113,11 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | 0.3/clients2-1 | [The application's own repeat took `NOSCRIPT` as final, so a script ran twice](own-request-id-counts-as-first-attempt.md) |
 | fixed | 0.3/clients2-2 | [A user without the read right read strings through `SETRANGE` and `PFADD`](write-only-user-reads-through-hyperloglog.md) |
 | fixed | 0.3/clients2-5 | [redis-py reports a lost reply as `WatchError`, so the manual's recipe applied a transaction twice](watch-error-hides-lost-reply.md) |
+| fixed | 0.3/clients3-1 | [Above its rate limit, a user that sends `INCR` and `EXPIRE` gets no service](refused-writes-force-their-expiries.md) |
+| fixed | 0.3/clients3-2 | [A partitioned node closes a connection inside `MULTI`](partition-closes-open-transaction.md) |
+| fixed | 0.3/clients3-3 | [Backfills of different keys hold each other, and fail](disjoint-backfills-hold-each-other.md) |
+| fixed | 0.3/clients3-7 | [The example of a watched transaction took the refusal of a repeat as final](watch-example-takes-refused-repeat-as-final.md) |
+| fixed | 0.3/clients3-8 | [A rate limit failed Python writers instead of slowing them](rate-limit-fails-python-writers.md) |
 | fixed | 0.3/cluster-1, 0.3/cluster-2, 0.3/guard-check-1, 0.3/guard-check-2 | [A node that started first served a restored bucket, although others remembered a later state](first-node-serves-restored-bucket.md) |
 | fixed | 0.3/cluster-10 | [In a clock dispute, `TTL` stood still in scripts, transactions and pipelines](ttl-stands-still-in-dispute.md) |
 | fixed | 0.3/cluster-11, 0.3/cluster-12 | [Dead entry-only nodes prevented or delayed a failover](dead-entry-nodes-prevent-failover.md) |
@@ -147,8 +150,11 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | 0.3/core2-1, 0.3/N49 | [Running owners committed on an old copy of the bucket, and then refused the current one](owner-commits-on-old-stream-copy.md) |
 | fixed | 0.3/core2-2 | [`node forget` skipped its wait if the manifests were unreadable](forget-skips-unreadable-heads.md) |
 | fixed | 0.3/core2-3 | [`node forget` overlooked a term's replica, which then returned a deleted key](forget-overlooks-replica.md) |
+| fixed | 0.3/core2-4 | [On a slow peer link, the reply to a forwarded write had no time limit](slow-link-delays-forwarded-write.md) |
 | fixed | 0.3/core2-5 | [A paused `node forget` forgot a later process, which then returned a deleted key](paused-forget-replaces-later-registration.md) |
 | fixed | 0.3/core2-6 | [A jump of the monotonic clock, or a wrong 404, completed a receipt before a late upload](monotonic-jump-completes-receipt.md) |
+| fixed | 0.3/debt-limit | [A write beyond the rate limit's debt can undo a later write](write-beyond-debt-limit-undoes-later-write.md) |
+| fixed | 0.3/failover-check-3, 0.3/relay-check-2 | [The graceful stop of a relay made the writes of two other nodes indeterminate](stop-of-relay-fails-writes.md) |
 | fixed | 0.3/final-check-1 | [On a busy node, a write that waited for the rate limit replaces a later write](rate-limited-write-replaces-later-write.md) |
 | fixed | 0.3/final-check-2 | [A rate-limited pipeline fails beside deletes of other keys](unrelated-deletes-fail-rate-limited-pipeline.md) |
 | fixed | 0.3/final-check-3 | [A script in a transaction was charged the CPU time of the plain commands before it](script-is-charged-for-plain-commands.md) |
@@ -156,6 +162,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | 0.3/final-check-5 | [The graceful stop of another node fails a rate-limited pipeline](graceful-stop-fails-rate-limited-pipeline.md) |
 | fixed | 0.3/final-check-6 | [A node that was cut off with an entry-only node advised `node forget` for healthy owners](isolated-node-advises-forget-of-healthy-owners.md) |
 | fixed | 0.3/flaky-test | [A busy connection took several turns before its thread polled the sockets](woken-connection-skips-socket-poll.md) |
+| fixed | 0.3/handover-timeout | [A move whose request had timed out held writes for 1.3 s longer](queued-handover-holds-writes.md) |
 | fixed | 0.3/heads-1 | [A damaged head and one torn upload lost a namespace whose owner kept running](damaged-head-and-torn-swap.md) |
 | fixed | 0.3/heads-2 | [The rollback guard accepted a copy from before a drop or a restore](guard-accepts-copy-from-before-drop.md) |
 | fixed | 0.3/heads-3 | [While it refused an old copy, the cluster deleted the logs of acknowledged writes](refused-copy-deletes-stream-logs.md) |
@@ -167,12 +174,17 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | 0.3/history-3, 0.3/history-12, 0.3/stress-3 | [Abandoned writes are not ordered against the undeclared keys of a script](abandoned-write-and-undeclared-key.md) |
 | fixed | 0.3/history-5, 0.3/stress-4 | [An abandoned write undoes a move, an empty store or a past expiry](removals-without-hold.md) |
 | fixed | 0.3/history-7, 0.3/history-8, 0.3/history-9 | [In an outage, read-only scripts failed on cached keys, and delayed other reads](scripts-delay-reads-in-outage.md) |
+| fixed | 0.3/last-check-1 | [A committed transaction counted as a lost watch, and failed other clients' transactions](committed-exec-counts-as-lost-watch.md) |
+| fixed | 0.3/last-check-2 | [Reads of large values run far ahead of `max_commands_per_second`](large-replies-escape-rate-limit.md) |
+| fixed | 0.3/last-check-4 | [A backfill of small transactions gets `OOM` instead of being slowed](backfill-of-transactions-gets-oom.md) |
 | fixed | 0.3/leads-1, 0.3/leads-8, 0.3/backup-11 | [The backup of a moved cluster named the former bucket](moved-cluster-keeps-former-backup-source.md) |
 | fixed | 0.3/leads-11 | [`RENAME k k` and `SMOVE k k member` did not count as writes during an import](move-to-same-key-is-no-write.md) |
 | fixed | 0.3/leads-12 | [A promotion lost a migration's ledger floor](promotion-loses-migration-floor.md) |
 | fixed | 0.3/leads-13 | [Two overlapping exports both exited 0, and their result could not be imported](overlapping-exports-replace-files.md) |
+| fixed | 0.3/leads-14 | [The deletes of an epoch's last journal object return if the backup loses it](last-journal-object-is-lost-unnoticed.md) |
 | fixed | 0.3/leads-14 | [The deletes of a lost journal object returned without an error](lost-journal-object-is-undetected.md) |
 | fixed | 0.3/leads-15 | [After `backup --to-endpoint`, deletes still went to the former server](deletes-go-to-former-backup-server.md) |
+| fixed | 0.3/leads-17, 0.3/import-check-5 | [The import of an export removed the only copy of a moved member](import-removes-moved-member.md) |
 | fixed | 0.3/leads-4 | [`import --undo-flushall` undid a drop that followed its start](import-undoes-later-drop.md) |
 | fixed | 0.3/leads-5 | [A restore deleted a rewritten key whose TTL in the snapshot had elapsed](restore-removes-rewritten-key.md) |
 | fixed | 0.3/leads-6 | [A restore brought back a list element that was changed by `LSET` and then removed](restore-returns-element-removed-by-index.md) |
@@ -180,7 +192,9 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | 0.3/limits-check-6 | [`ZSCAN` did not end while its sorted set kept being replaced](zscan-restarts-without-end.md) |
 | fixed | 0.3/lost-heads-model-1 | [A former owner could acknowledge a write after a claim and its activation were both lost](void-swaps-confirm-former-owner.md) |
 | fixed | 0.3/memory-threads | [On a busy machine with many cores, a node exceeded a small `memory_limit`](threads-exceed-small-memory-limit.md) |
+| fixed | 0.3/migrate-interrupt | [`migrate` fails if it is suspended while it waits for its source](paused-migration-fails.md) |
 | fixed | 0.3/N25 | [While the backup was down, its journal was outside the memory budget](journal-outside-memory-budget.md) |
+| fixed | 0.3/N30 | [In an outage, a write to an owner that failed closed its connection](lost-write-in-outage-closes-connection.md) |
 | fixed | 0.3/N55, 0.3/N64 | [In an outage, the endpoint refused most of a large pipeline although the write queue had room](endpoint-writes-expire-in-outage.md) |
 | fixed | 0.3/operator-1 | [`tierkv erase` exited 0 and left keys readable](erase-skips-key-with-unreadable-entry.md) |
 | fixed | 0.3/operator-10 | [Before `upgrade`, one node's `erase_block` lowered the cluster's](node-lowers-erase-block-before-upgrade.md) |
@@ -220,6 +234,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | 0.3/restore-check-4 | [A late DELETE removed a file of a successful export](late-delete-removes-export-file.md) |
 | fixed | 0.3/restore-check-6 | [After a repair has dropped an `ERASE`, the role `write` passes its block with `IMPORT`](writer-imports-past-lost-erasure.md) |
 | fixed | 0.3/restore-rerun | [The rerun of a killed restore said that a bulk import is open](rerun-of-restore-finds-ingest-busy.md) |
+| fixed | 0.3/second-failure | [A failover took up to 4 s, above all just after another node's return](second-failure-fails-over-late.md) |
 | fixed | 0.3/serving-check-1, 0.3/serving-check-2, 0.3/serving-check-3 | [A contended backlog is very slow, and its writes to deleted keys can fail](contended-backlog-is-slow-or-refused.md) |
 | fixed | 0.3/serving-check-5 | [Behind a proxy, an abandoned backlog that has been contended replaces later writes](contended-backlog-replaces-later-write.md) |
 | fixed | 0.3/serving-check-6 | [Wrong 404s before a long outage made all nodes exit](wrong-404-before-outage-stops-nodes.md) |
@@ -241,10 +256,14 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | 0.3/tools2-10 | [`repair --accept-rollback` named a time that was too late if the streams were copied first](rollback-time-ignores-older-stream.md) |
 | fixed | 0.3/tools2-2 | [After a promotion, a restore undid trims and TTLs, and deleted moved values](restore-after-promotion-undoes-lost-entries.md) |
 | fixed | 0.3/tools2-4 | [A repeated `repair --accept-rollback` named the time of the first repair](repeated-rollback-repair-names-late-time.md) |
+| fixed | 0.3/tools2-5, 0.3/import-check-4 | [A restore that is killed after its snapshot's expiry stays half applied](killed-restore-outlives-snapshot.md) |
 | fixed | 0.3/tools2-6 | [`promote --accept-damage` failed if a log was lost and the journal had a drop](promotion-fails-on-lost-log-with-drop.md) |
 | fixed | 0.3/tools2-8 | [A repeated `tierkv erase` did not block a key again after `TIERKV UNBLOCK`](erase-skips-unblocked-key.md) |
 | fixed | 0.3/tools2-9 | [`ledger-key` voided the ledger without its flags if namespace 0 had been recreated](ledger-key-reads-one-namespace.md) |
 | fixed | 0.3/tools2-lead-3 | [The repair of an unpromoted backup hid one batch of its journal](repair-of-backup-hides-journal.md) |
+| fixed | 0.3/tools3-1, 0.3/tools3-3 | [After a rollback, a promotion mixed the rows of two histories](promotion-applies-other-history.md) |
+| fixed | 0.3/tools3-2, 0.3/tools3-6, 0.3/import-check-1, 0.3/import-check-2, 0.3/import-check-3 | [A repeated `tierkv erase` skipped keys that had been written again](repeated-case-skips-rewritten-key.md) |
+| fixed | 0.3/tools3-5 | [`repair` ran beside a cut-off owner, which then returned a deleted key](repair-runs-beside-omitted-owner.md) |
 | fixed | 0.3/upgrade-check-1 | [A promotion loses the ledger floor of a migration that started on 0.3.0 nodes](promotion-loses-floor-of-older-migration.md) |
 | fixed | 0.3/upgrade-check-3 | [A refusal of `upgrade` omits that its remedy needs all nodes stopped](upgrade-refusal-omits-downtime.md) |
 | fixed | 0.3/values-1 | [A long key that was deleted and created again was `CORRUPT` after a crash, and in a backup](edit-of-tombstone.md) |
@@ -255,6 +274,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | 0.3/values-5, 0.3/stress-5 | [One transaction blocked its event loop for up to 54 s](transaction-blocks-event-loop.md) |
 | fixed | 0.3/values-8 | [A write beyond a transaction's reply limit got `ERR`, but applied](write-beyond-reply-limit-applies.md) |
 | fixed | 0.3/values-9 | [The Lua heaps of many threads took a node beyond `memory_limit`](lua-heaps-exceed-memory-limit.md) |
+| fixed | 0.3/watch-start | [A restarted node committed transactions before it knew of their lost watches](restarted-node-misses-lost-watches.md) |
 | fixed | backup-late-journal | [A former owner uploaded an erased row to the backup after the receipt was complete](former-owner-journals-erased-row.md) |
 | fixed | backup-paused | [A paused `backup` uploaded erased rows after their receipts were complete](paused-backup-uploads-erased-rows.md) |
 | fixed | bulk-1 | [After `FLUSHALL` and a bulk import, rows read as nil, writes destroyed them, and deletes did not stick](ingested-rows-vanish-after-flushall.md) |

@@ -1,7 +1,7 @@
 # A backfill of small transactions gets `OOM` instead of being slowed
 
 - ID: 0.3/last-check-4
-- State: fixed; it was a side effect of [the limit on open transactions](open-transactions-exceed-memory-limit.md)
+- State: fixed; it was a side effect of [the limit on transactions](open-transactions-exceed-memory-limit.md)
 - Found by: an independent model tester
 - Test: `backfill_of_transactions_that_fills_the_client_buffers_fails_no_write` and `idle_transactions_beyond_the_client_buffers_fail_at_exec` in `crates/tierkv-server/tests/server/flow_control.rs`
 
