@@ -3,6 +3,8 @@
 import signal
 import time
 
+import pytest
+
 from connection import Command, ErrorReply, list_errors
 from deployment import Deployment, check_promise
 
@@ -97,3 +99,22 @@ def test_forwarded_cold_scripts_and_reads_succeed(
     keys = [f"{cold_key.removesuffix('100')}{index}" for index in range(0, 200, 4)]
     replies = deployment.connect().run_pipeline(list_read_pairs(keys, has_trigger))
     check_promise(not list_errors(replies), f"{len(list_errors(replies))} reads failed")
+
+
+@pytest.mark.known_bug("0.3/core3-2")
+def test_known_bug_unconfirmed_long_scripts_fail_in_time(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    connection = deployment.create_cluster(3, 3)
+    [key] = deployment.list_tags([0])
+    deployment.retry_commands([("SET", key, 1)])
+    deployment.set_store_faults({"fault": "timeout"})
+    for index in (1, 2):
+        deployment.nodes[index].send_signal(signal.SIGSTOP)
+    time.sleep(3)
+    script = f"for index = 1, {230_000 if has_trigger else 1} do end {SCRIPT}"
+    start_time = time.monotonic()
+    replies = connection.run_pipeline([("EVAL_RO", script, 1, key)] * 4)
+    seconds = time.monotonic() - start_time
+    assert len(list_errors(replies)) == 4, replies
+    check_promise(seconds < 2.2, f"the last script failed after {seconds:.1f} s")

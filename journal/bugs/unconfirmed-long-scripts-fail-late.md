@@ -1,0 +1,23 @@
+# Without witnesses and store, a pipeline with long read-only scripts fails late
+
+- ID: 0.3/core3-2
+- State: open
+- Found by: an independent model tester of the core
+- Test: the expected failure `test_known_bug_unconfirmed_long_scripts_fail_in_time` in `tests/known_bugs/test_outages.py`
+
+## Symptom
+
+The store hangs, and the owner's witnesses are paused. A pipeline of a cached key gets `UNAVAILABLE` after 3.1 s instead of 1.6 s if a read or script follows an `EVAL_RO` of over 200,000 steps. Four such pairs take 4.6 s. No answer is wrong.
+Version 0.3.0 fails a pipeline of such scripts after 1.5 to 1.8 s, so this is a regression of [running them on the published state](scripts-delay-reads-in-outage.md).
+
+## Cause
+
+Inferred from the code: a script keeps its slot's turn (U6) while it waits for its confirmation. The next request then starts a wait of its own, which has no deadline from its arrival.
+
+## Fix
+
+None was tried. A script could end its turn before that wait, as a plain read behind it does.
+
+## Cost
+
+None.
