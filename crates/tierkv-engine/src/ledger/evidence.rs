@@ -4,6 +4,7 @@ use futures::future::join3;
 use tierkv_format::ledger::{Deletion, LedgerEntry};
 use tierkv_format::receipt::ReceiptSigner;
 use tierkv_format::{Key, Record};
+use tierkv_runtime::instrument::is_bug_planted;
 use tokio::time::Instant;
 
 use super::{Ledger, Source};
@@ -156,10 +157,17 @@ impl Namespace {
         let other_entries = [Deletion::Key, Deletion::AnyField, Deletion::Expiry].map(load_entry);
         let (record, cleared_batch) =
             (self.load_stored_record(key, deadline), self.get_generation()[0]);
+        // A drop counts as an entry of the next batch (J3).
+        let manifest = self.get_published();
+        let drops =
+            manifest.tree.dropped_prefixes.iter().filter(|each| {
+                each.matches_key(key) && !is_bug_planted("erasure_repeat_ignores_drop")
+            });
+        let removal_batch = drops.map(|each| each.batch + 1).fold(cleared_batch, u64::max);
         let unstored_deletes = self.writer.find_unstored_deletes(key.position);
         async move {
             let Some(erase) = decode_entry(erase_entry.await?)? else { return Ok(false) };
-            let mut last_batch = cleared_batch;
+            let mut last_batch = removal_batch;
             for entry in other_entries {
                 last_batch =
                     last_batch.max(decode_entry(entry.await?)?.map_or(0, |entry| entry.batch));

@@ -247,6 +247,25 @@ fn erasure_that_the_backup_may_lack_must_be_repeated() {
 }
 
 #[test]
+fn erasure_must_be_repeated_once_after_a_drop_of_its_key() {
+    let parameters = Parameters { namespace_count: 1, ..create_parameters(1) };
+    check_rule("erasure_repeat_ignores_drop", parameters, |world| async move {
+        let (mut client, _) = start_cluster(&world).await;
+        let Reply::Text(receipt) = run_commands(&mut client, "ERASE t:key").await else { panic!() };
+        sleep(SECOND).await;
+        run_commands(&mut client, "SET t:key later; TIERKV INGEST DROP 0 1 116 58").await;
+        let command = format!("ERASURE t:key {receipt} BLOCKED");
+        let reply = client.send_command(0, &command).await;
+        assert!(
+            matches!(&reply, Some(Reply::Error(error)) if error.starts_with("NOTERASED")),
+            "{reply:?}"
+        );
+        run_commands(&mut client, "ERASE t:key").await;
+        assert_eq!(run_commands(&mut client, &command).await, create_text("pending"));
+    });
+}
+
+#[test]
 fn repair_from_the_backup_replaces_a_rotted_object() {
     check_scenario(create_churn_parameters(1), |world| async move {
         let (mut client, tool) = start_cluster(&world).await;
