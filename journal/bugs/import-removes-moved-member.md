@@ -3,7 +3,7 @@
 - ID: 0.3/leads-17, 0.3/import-check-5
 - State: fixed
 - Found by: an independent model tester who followed the leads of other reports
-- Test: `import_of_a_snapshot_leaves_the_destinations_of_later_moves` and `import_replaces_the_destination_of_a_move_only_on_request` in `crates/tierkv/tests/process/bulk/collections.rs`; `test_import_of_an_export_keeps_a_moved_member_without_a_snapshot` in `tests/known_bugs/test_imports.py`
+- Test: `import_of_a_snapshot_leaves_the_destinations_of_later_moves` and `import_replaces_the_destination_of_a_move_only_on_request` in `crates/tierkv/tests/process/bulk/collections.rs`; `test_import_of_an_export_keeps_a_moved_member_without_a_snapshot` in `tests/known_bugs/test_imports.py`; `import_after_a_promotion_takes_no_journaled_row_for_a_moved_one` in `tests/simulation/tests/simulation/backups/lost_writes.rs`
 
 ## Symptom
 

@@ -83,7 +83,8 @@ impl LaterChanges {
             |batch| Some((section.epoch, batch)).filter(|version| is_beyond_copy(*version, copy));
         self.last_version =
             self.last_version.max(section.last_batch.and_then(get_version).unwrap_or_default());
-        self.has_earlier_release |= section.branches.is_empty();
+        self.has_earlier_release |=
+            section.branches.is_empty() || is_bug_planted("promotion_marks_every_row_as_moved");
         self.clock_ms = self.clock_ms.max(section.clock_ms);
         self.clearing_version =
             self.clearing_version.max(section.clearing_batch.and_then(get_version));

@@ -284,3 +284,20 @@ fn promotion_applies_no_row_of_another_history() {
         },
     );
 }
+
+#[test]
+fn import_after_a_promotion_takes_no_journaled_row_for_a_moved_one() {
+    check_rule(
+        "promotion_marks_every_row_as_moved",
+        create_single_namespace_parameters(),
+        |world| async move {
+            let (mut client, tool) = start_cluster(&world).await;
+            run_commands(&mut client, "HSET key holder 1 note 1").await;
+            tool.create_snapshot().await.unwrap();
+            run_one_pass(&world).await.unwrap();
+            run_commands(&mut client, "HDEL key note").await;
+            let import = "IMPORT key 0 ACCEPTLOST BATCH 1 MERGE holder 2";
+            check_promotion(&world, &[(import, Reply::Integer(0))]).await;
+        },
+    );
+}
