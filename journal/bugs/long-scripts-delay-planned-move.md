@@ -15,9 +15,11 @@ Each waiting script holds its namespace, so the move waited out its timeout.
 
 ## Fix
 
-A script that gets its thread during a move is refused, and its entry node sends it to the new owner. With 100 ms of store latency, writes then waited 1.4 s in one run, against 3.1 s.
+A forwarded script that gets its thread during a move is refused, and its entry node sends it to the new owner. With 100 ms of store latency, writes then waited 1.4 s in one run, against 3.1 s.
 
-**Still open**, as a trigger of [slow moves](planned-moves-fail-writes.md): a script on the direct port, or in a watched transaction, still holds the move, because its client would see the refusal.
+At first, a script that had entered at its owner was refused too. Its connection then kept the namespace until that script's reply, which waited for the move, so every move took 2 s (0.3/second-check-1).
+
+**Still open**, as a trigger of [slow moves](planned-moves-fail-writes.md): a script that enters at its owner, or has a watch, still holds the move until it has run.
 
 ## Cost
 

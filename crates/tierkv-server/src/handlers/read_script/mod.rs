@@ -115,7 +115,8 @@ impl Session {
     ) -> Flow {
         let (deadlines, has_predecessor) =
             (self.get_read_deadlines(request.batch), self.read_scripts.is_running(slot));
-        let is_repeatable = (self.proxy.is_some() || self.is_link()) && script.watches.is_empty();
+        // A connection keeps its guard until the reply to a recalled script, which would wait for the move.
+        let is_repeatable = self.is_link() && script.watches.is_empty();
         let held = match route_request(&mut self.router, &mut self.replies, request, slot) {
             Ok(held) => held,
             Err(flow) => return flow,
