@@ -205,6 +205,8 @@ Independent model reviewers judged these later changes **weaker**, and they are 
 | `planned_move_waits_*` | Its writes start 1 s later. The former timing is [an expected failure](bugs/planned-move-misses-early-rows.md) |
 | Short scripts in one transaction | They share 3 s instead of 0.5 s |
 | Rows of replicas | 14% instead of 10%. The promised 8% is an expected failure |
+| The reply to a forwarded write on a slow link | Real processes use a `write_timeout` of 2 s against the limit of 5 s. A test on simulated time has the default |
+| The required probe `disconnect_for_unsettled_write` | It is now `lost_write_expired`. The disconnect remains for owners of 0.3.0, and has no test |
 | `node_stays_within_its_limit` | Its nodes now default to at most four threads |
 
 `test_kernel_settings_drop_a_client_with_an_unacknowledged_reply` failed once because its control restored no key on the shard port, and 18 of 45 on the endpoint. The retransmissions of the reply and of the write raced.

@@ -4,6 +4,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 
 | State | ID | Bug |
 |---|---|---|
+| open | 0.3/core3-2 | [Without witnesses and store, a pipeline with long read-only scripts fails late](unconfirmed-long-scripts-fail-late.md) |
 | open | 0.3/guard-check-3 | [Beside a lost manifest, `node forget` needs `--exited` even after a clean stop](forget-refuses-beside-lost-manifest.md) |
 | open | 0.3/N23 | [Long pipelines took a node to 1.5 times `client_buffer_limit`](pipelines-exceed-client-buffers.md) |
 | open | 0.3/N3 | [An undeclared client loses its `WATCH` in a reconnect that no running node has seen](unseen-reconnect-loses-watch.md) |
@@ -262,7 +263,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | 0.3/tools2-9 | [`ledger-key` voided the ledger without its flags if namespace 0 had been recreated](ledger-key-reads-one-namespace.md) |
 | fixed | 0.3/tools2-lead-3 | [The repair of an unpromoted backup hid one batch of its journal](repair-of-backup-hides-journal.md) |
 | fixed | 0.3/tools3-1, 0.3/tools3-3 | [After a rollback, a promotion mixed the rows of two histories](promotion-applies-other-history.md) |
-| fixed | 0.3/tools3-2, 0.3/tools3-6, 0.3/import-check-1, 0.3/import-check-2, 0.3/import-check-3 | [A repeated `tierkv erase` skipped keys that had been written again](repeated-case-skips-rewritten-key.md) |
+| fixed | 0.3/tools3-2, 0.3/tools3-6, 0.3/import-check-1, 0.3/import-check-2, 0.3/import-check-3, 0.3/mixed-check-1 | [A repeated `tierkv erase` skipped keys that had been written again](repeated-case-skips-rewritten-key.md) |
 | fixed | 0.3/tools3-5 | [`repair` ran beside a cut-off owner, which then returned a deleted key](repair-runs-beside-omitted-owner.md) |
 | fixed | 0.3/upgrade-check-1 | [A promotion loses the ledger floor of a migration that started on 0.3.0 nodes](promotion-loses-floor-of-older-migration.md) |
 | fixed | 0.3/upgrade-check-3 | [A refusal of `upgrade` omits that its remedy needs all nodes stopped](upgrade-refusal-omits-downtime.md) |

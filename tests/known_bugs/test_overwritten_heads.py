@@ -39,7 +39,7 @@ def allow_one_swap(deployment: Deployment) -> str:
 def read_served_epoch(deployment: Deployment, index: int) -> int:
     """Return the node's last epoch. Its status lists no served namespace during a handover."""
     log = deployment.read_log(f"node-{index}")
-    return max(map(int, re.findall(r"serving a namespace .* epoch=(\d+)", log)), default=0)
+    return max(map(int, re.findall(r": serving a namespace .* epoch=(\d+)", log)), default=0)
 
 
 def check_delete_holds(
@@ -75,6 +75,7 @@ def test_no_node_takes_over_from_an_owner_whose_activation_is_overwritten(
         activation_key = allow_one_swap(deployment)
     deployment.retry_commands([("GET", KEY)], former_index)
     owner_index = max(range(4), key=lambda index: read_served_epoch(deployment, index))
+    assert read_served_epoch(deployment, owner_index) > 0
     check_delete_holds(
         deployment, activation_key if has_trigger else None, owner_index, isolated_index
     )

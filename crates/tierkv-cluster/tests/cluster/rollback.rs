@@ -344,12 +344,19 @@ async fn owners_commit_nothing_on_an_old_copy_of_their_stream() {
     }
 }
 
+/// The store of a copy can have the location of the original, or another.
+const COPY_LOCATIONS: [&str; 2] = ["", "copy"];
+
 /// Returns a cluster without nodes on another store, which has the objects of `original`. The two
 /// share the network, and the disk of node 2.
-async fn create_copy(original: &TestCluster, objects: Vec<(String, Bytes)>) -> TestCluster {
+async fn create_copy(
+    original: &TestCluster,
+    objects: Vec<(String, Bytes)>,
+    location: &str,
+) -> TestCluster {
     let mut copy = TestCluster::create(2, original.record.namespace_count).await;
     copy.restore_bucket(objects);
-    copy.backend.set_location("copy");
+    copy.backend.set_location(location);
     // The clock of a new store starts at a fixed date.
     copy.backend.set_clock_offset_ms((original.env.get_unix_ms() - copy.env.get_unix_ms()) as i64);
     (copy.env, copy.network) = (original.env.clone(), original.network.clone());
@@ -359,8 +366,12 @@ async fn create_copy(original: &TestCluster, objects: Vec<(String, Bytes)>) -> T
 }
 
 /// Node 2 serves a copy of a stopped cluster, deletes its keys, and returns its disk.
-async fn delete_keys_in_copy(original: &TestCluster, objects: Vec<(String, Bytes)>) {
-    let copy = create_copy(original, objects).await;
+async fn delete_keys_in_copy(
+    original: &TestCluster,
+    objects: Vec<(String, Bytes)>,
+    location: &str,
+) {
+    let copy = create_copy(original, objects, location).await;
     copy.start_nodes([2]).await;
     for _ in 0..100 {
         copy.execute_everywhere(2, Request::Delete, None).await;
@@ -378,14 +389,16 @@ async fn create_stopped_cluster() -> TestCluster {
 
 #[tokio::test(start_paused = true)]
 async fn node_that_has_served_a_copy_does_not_block_the_running_original() {
-    let cluster = create_stopped_cluster().await;
-    let backup = cluster.copy_bucket();
-    cluster.start_nodes(0..2).await;
-    delete_keys_in_copy(&cluster, backup).await;
-    cluster.start_nodes([2]).await;
-    cluster.kill_node(0);
-    cluster.execute_everywhere(2, Request::Get, Some(1)).await;
-    assert_eq!(cluster.sum_statistic(|statistics| statistics.rollbacks_refused_total), 0);
+    for location in COPY_LOCATIONS {
+        let cluster = create_stopped_cluster().await;
+        let backup = cluster.copy_bucket();
+        cluster.start_nodes(0..2).await;
+        delete_keys_in_copy(&cluster, backup, location).await;
+        cluster.start_nodes([2]).await;
+        cluster.kill_node(0);
+        cluster.execute_everywhere(2, Request::Get, Some(1)).await;
+        assert_eq!(cluster.sum_statistic(|statistics| statistics.rollbacks_refused_total), 0);
+    }
 }
 
 /// Returns whether the original is still served after node 2 has tested a copy, the other nodes have
@@ -397,7 +410,7 @@ async fn is_restarted_original_served(is_spare: bool) -> bool {
     shut_down_nodes(&cluster, if is_spare { 2 } else { 3 }).await;
     let backup = cluster.copy_bucket();
     cluster.start_nodes(0..2).await;
-    delete_keys_in_copy(&cluster, backup).await;
+    delete_keys_in_copy(&cluster, backup, "copy").await;
     for index in [0, 1, 0, 1] {
         cluster.kill_node(index);
         cluster.start_nodes([index]).await;
@@ -461,7 +474,7 @@ async fn node_that_joined_after_a_copy_stops_its_owners_at_another_location() {
 /// Returns whether a copy is still served after a node has deleted the keys in the original, and moved there.
 async fn is_running_copy_served_beside_a_node_of_the_original() -> bool {
     let original = create_stopped_cluster().await;
-    let copy = create_copy(&original, original.copy_bucket()).await;
+    let copy = create_copy(&original, original.copy_bucket(), "copy").await;
     copy.start_nodes([3]).await;
     sleep(2 * SECOND).await;
     original.start_nodes(0..3).await;
@@ -494,7 +507,7 @@ async fn known_bug_node_that_joined_after_a_move_stops_the_owners_of_the_origina
 #[tokio::test(start_paused = true)]
 async fn node_that_returns_from_a_copy_refuses_an_original_that_was_stopped() {
     let cluster = create_stopped_cluster().await;
-    delete_keys_in_copy(&cluster, cluster.copy_bucket()).await;
+    delete_keys_in_copy(&cluster, cluster.copy_bucket(), "copy").await;
     join_all((0..3).map(|index| cluster.start_node(index))).await;
     sleep(10 * SECOND).await;
     assert_eq!(cluster.list_owned_namespaces(2), []);
@@ -504,16 +517,18 @@ async fn node_that_returns_from_a_copy_refuses_an_original_that_was_stopped() {
 /// The registrations in the copy name processes that are older than the node's, and answer pings.
 #[tokio::test(start_paused = true)]
 async fn node_refuses_an_outdated_copy_of_a_running_cluster() {
-    let cluster = TestCluster::start(1, 3).await;
-    cluster.shut_down_node(2).await;
-    let backup = cluster.copy_bucket();
-    cluster.start_nodes([2]).await;
-    cluster.execute_everywhere(0, Request::Delete, None).await;
-    cluster.shut_down_node(2).await;
-    let copy = create_copy(&cluster, backup).await;
-    copy.start_node(2).await;
-    sleep(20 * SECOND).await;
-    assert!(copy.get_node(2).cluster.get_statistics().rollbacks_refused_total > 0);
+    for location in COPY_LOCATIONS {
+        let cluster = TestCluster::start(1, 3).await;
+        cluster.shut_down_node(2).await;
+        let backup = cluster.copy_bucket();
+        cluster.start_nodes([2]).await;
+        cluster.execute_everywhere(0, Request::Delete, None).await;
+        cluster.shut_down_node(2).await;
+        let copy = create_copy(&cluster, backup, location).await;
+        copy.start_node(2).await;
+        sleep(20 * SECOND).await;
+        assert!(copy.get_node(2).cluster.get_statistics().rollbacks_refused_total > 0);
+    }
 }
 
 /// Raises the numbers of all manifests, as `repair --accept-rollback` does at `repair_ms`.

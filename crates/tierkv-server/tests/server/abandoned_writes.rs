@@ -243,18 +243,21 @@ async fn abandoned_write_does_not_replace_one_that_arrived_a_millisecond_later()
 
 #[tokio::test(start_paused = true)]
 async fn abandoned_delete_does_not_undo_a_write_that_left_the_table_of_recent_writes() {
-    let mut deployment = Deployment::default();
-    deployment.engine_config.write_queue_bytes = 16 << 20;
-    let [node] = deployment.start_nodes().await;
-    drop(send_delayed_commands(&node, &["DEL key"]).await);
-    let pairs = String::from_iter((0..20_000).map(|index| format!(" {{other}}{index} 1")));
-    let mut writer = node.connect();
-    writer.send(&["SET key new"]).await;
-    sleep(Duration::from_millis(1)).await;
-    writer.send(&[format!("MSET{pairs}")]).await;
-    assert_eq!(writer.receive_replies(2).await, ["+OK"; 2]);
-    drop(writer);
-    assert_eq!(read_final_value(&node, "key").await, "$new");
+    // The first count leaves a fingerprint of the key, and the second overflows those too.
+    for key_count in [20_000, 65_000] {
+        let mut deployment = Deployment::default();
+        deployment.engine_config.write_queue_bytes = 16 << 20;
+        let [node] = deployment.start_nodes().await;
+        drop(send_delayed_commands(&node, &["DEL key"]).await);
+        let pairs = String::from_iter((0..key_count).map(|index| format!(" {{other}}{index} 1")));
+        let mut writer = node.connect();
+        writer.send(&["SET key new"]).await;
+        sleep(Duration::from_millis(1)).await;
+        writer.send(&[format!("MSET{pairs}")]).await;
+        assert_eq!(writer.receive_replies(2).await, ["+OK"; 2]);
+        drop(writer);
+        assert_eq!(read_final_value(&node, "key").await, "$new");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -128,15 +128,22 @@ async fn replies_do_not_date_a_write_that_waited_in_the_socket() {
 /// The check for a close of the first write must not hide the evicted delete from the second.
 #[tokio::test(start_paused = true)]
 async fn delete_that_left_the_table_of_recent_writes_holds_a_write() {
-    for port in PORTS {
-        let mut deployment = Deployment::default();
-        deployment.engine_config.write_queue_bytes = 16 << 20;
-        let [node] = deployment.start_nodes().await;
-        let client = open_idle_connection(&node, port).await;
-        node.connect().call("DEL key").await;
-        let pairs = String::from_iter((0..20_000).map(|index| format!(" {{other}}{index} 1")));
-        assert_eq!(node.connect().call(&format!("MSET{pairs}")).await, "+OK");
-        assert!(!is_key_restored(&node, client, &["SET {key}2 1", "SET key 1"]).await, "{port:?}");
+    // The first count leaves a fingerprint of the key, and the second overflows those too.
+    for key_count in [20_000, 65_000] {
+        for port in PORTS {
+            let mut deployment = Deployment::default();
+            deployment.engine_config.write_queue_bytes = 16 << 20;
+            let [node] = deployment.start_nodes().await;
+            let client = open_idle_connection(&node, port).await;
+            node.connect().call("DEL key").await;
+            let pairs =
+                String::from_iter((0..key_count).map(|index| format!(" {{other}}{index} 1")));
+            assert_eq!(node.connect().call(&format!("MSET{pairs}")).await, "+OK");
+            assert!(
+                !is_key_restored(&node, client, &["SET {key}2 1", "SET key 1"]).await,
+                "{port:?}"
+            );
+        }
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use tierkv_runtime::instrument::plant_bug;
 use tierkv_runtime::{Clock, Env, Executor, SeededRandom, TaskClass};
-use tierkv_server::Port;
+use tierkv_server::{Port, ServerConfig};
 use tierkv_store::{Fault, FaultRule};
 use tokio::time::{sleep, timeout};
 
@@ -16,6 +16,7 @@ use crate::harness::{Deployment, Node};
 use crate::proxy_deadlines::start_distant_nodes;
 
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(5);
+const SHORT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Returns a key of `owner`, which has the value 0, and the connection to `entry` that has stored it.
 async fn create_counter(entry: &Node, owner: &Node) -> (String, Client) {
@@ -31,12 +32,15 @@ async fn expect_indeterminate(client: &mut Client) {
     assert!(reply.starts_with("-INDETERMINATE"), "{reply}");
 }
 
-/// Returns an entry node with a `write_timeout` of 1 s, and an owner with 60 s. No third node relays or ejects.
-async fn start_nodes_with_unequal_timeouts(deployment: &mut Deployment) -> [Node; 2] {
+/// Returns an entry node, and an owner with a `write_timeout` of 60 s. No third node relays or ejects.
+async fn start_nodes_with_unequal_timeouts(
+    deployment: &mut Deployment,
+    entry_timeout: Duration,
+) -> [Node; 2] {
     deployment.has_standbys = false;
     let mut nodes = Vec::new();
-    for (index, timeout_seconds) in (0..).zip([1, 60]) {
-        deployment.server_config.write_timeout = Duration::from_secs(timeout_seconds).into();
+    for (index, write_timeout) in (0..).zip([entry_timeout, Duration::from_secs(60)]) {
+        deployment.server_config.write_timeout = write_timeout.into();
         nodes.push(deployment.start_node(index).await);
     }
     sleep(Duration::from_secs(30)).await;
@@ -62,14 +66,17 @@ async fn writes_to_an_owner_that_fails_in_an_outage_get_replies() {
 
 #[tokio::test(start_paused = true)]
 async fn late_response_on_a_live_link_is_discarded() {
-    let mut deployment = Deployment::default();
-    let [entry, owner] = start_nodes_with_unequal_timeouts(&mut deployment).await;
-    let (key, mut client) = create_counter(&entry, &owner).await;
-    deployment.backend.set_faults([FaultRule::new(Fault::Unavailable)]);
-    client.send(&[format!("INCR {key}")]).await;
-    expect_indeterminate(&mut client).await;
-    deployment.backend.set_faults([]);
-    assert_eq!(client.call(&format!("INCRBY {key} 10")).await, ":11");
+    for entry_timeout in [SHORT_TIMEOUT, ServerConfig::default().write_timeout.get()] {
+        let mut deployment = Deployment::default();
+        let [entry, owner] =
+            start_nodes_with_unequal_timeouts(&mut deployment, entry_timeout).await;
+        let (key, mut client) = create_counter(&entry, &owner).await;
+        deployment.backend.set_faults([FaultRule::new(Fault::Unavailable)]);
+        client.send(&[format!("INCR {key}")]).await;
+        expect_indeterminate(&mut client).await;
+        deployment.backend.set_faults([]);
+        assert_eq!(client.call(&format!("INCRBY {key} 10")).await, ":11");
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -77,7 +84,8 @@ async fn owner_with_a_longer_write_timeout_starts_no_write_after_its_reply() {
     for (bug, expected) in [(None, "$10"), (Some("no_write_expiry"), "$11")] {
         plant_bug(bug);
         let mut deployment = Deployment::default();
-        let [entry, owner] = start_nodes_with_unequal_timeouts(&mut deployment).await;
+        let [entry, owner] =
+            start_nodes_with_unequal_timeouts(&mut deployment, SHORT_TIMEOUT).await;
         let (key, mut client) = create_counter(&entry, &owner).await;
         // No new link can carry a fence.
         deployment.network.block_connections(entry.peer_address, owner.peer_address);
