@@ -57,7 +57,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | partly fixed | K26 | [Password guesses were not limited across connections, and the default ledger key is in the bucket](unlimited-guesses-of-passwords-and-deleted-keys.md) |
 | partly fixed | N17 | [A user with the role `read` blocked an event loop for up to 0.5 s with each script](read-only-script-blocks-event-loop.md) |
 | partly fixed | N8, 0.3/export-check-4, 0.3/tools3-4 | [The import of the cluster's own export restored trimmed and expired data](import-restores-trimmed-and-expired-data.md) |
-| partly fixed | operator-8, tiers-2, 0.3/N35 | [A restore test with a node's usual cache directory later blocked the live cluster](rollback-guard-shared-with-copy.md) |
+| partly fixed | operator-8, tiers-2, 0.3/N35, 0.3/second-check-2 | [A restore test with a node's usual cache directory later blocked the live cluster](rollback-guard-shared-with-copy.md) |
 | partly fixed | t-clients-5, g-server-2, g-server-3 | [The health check of redis-py lost its `WATCH`](health-check-loses-watch.md) |
 | partly fixed | test-cluster-4 | [A restart with wiped disks on the same machines needed an operator](proof-of-exit-is-lost.md) |
 | partly fixed | test-scan-4 | [redis-py 7 lost its `WATCH` in a graceful stop if the application repeated a refused read](repeated-read-loses-watch.md) |

@@ -43,7 +43,7 @@ pub enum Feature {
     RestoreHistory = 18,
     /// The name of a stored script can end with the generation in which it was loaded.
     ScriptGenerations = 19,
-    /// A registration has its bucket's locations, since when that has been served, and whether it was rebuilt.
+    /// A registration has its bucket's locations and whether it was rebuilt.
     BucketHistory = 20,
     /// A request record tells the rights of a script's user from its arguments.
     SeparateRights = 21,

@@ -70,7 +70,7 @@ fn create_seeds() -> impl Iterator<Item = Vec<u8>> {
         Body::Ping(()),
         Body::Probe(1),
         Body::Update(update.clone()),
-        Body::Sync(SyncRequest { digests: vec![1; 64], members, ..Default::default() }),
+        Body::Sync(SyncRequest { digests: vec![1; 64], members }),
         Body::SyncReply(update),
         Body::Inspect(1),
         Body::Revoke(Revoke { namespace: 1, epoch: 2, ended_term: 3 }),

@@ -8,15 +8,10 @@ use crate::checker::{ENVIRONMENT, Protocol, Steps, find_first_violation};
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Defect {
     IgnoreFormerLocation,
-    InheritFromStoppedProcess,
-    OverlapCountsInPlace,
+    YoungerProcessCounts,
 }
 
-pub const DEFECTS: &[Defect] = &[
-    Defect::IgnoreFormerLocation,
-    Defect::InheritFromStoppedProcess,
-    Defect::OverlapCountsInPlace,
-];
+pub const DEFECTS: &[Defect] = &[Defect::IgnoreFormerLocation, Defect::YoungerProcessCounts];
 
 const MAX_START_COUNT: u8 = 4;
 
@@ -26,15 +21,12 @@ pub struct CopyTests(pub Option<Defect>);
 #[derive(Clone, Copy, Debug, Hash, PartialEq)]
 struct Peer {
     start_time: u8,
-    service_start_time: u8,
     has_seen_delete: bool,
 }
 
 #[derive(Clone, Debug, Default, Hash, PartialEq)]
 struct Bucket {
     peers: [Option<Peer>; 2],
-    /// That of the latest peer to stop.
-    stopped_service_start_time: Option<u8>,
     has_delete: bool,
 }
 
@@ -52,7 +44,6 @@ pub struct State {
     buckets: [Bucket; 2],
     directory: Option<Directory>,
     has_discarded: bool,
-    has_used_overlap: bool,
     has_lost_delete: bool,
 }
 
@@ -63,29 +54,13 @@ impl CopyTests {
 
     fn add_peer_steps(&self, steps: &mut Steps<'_, State>, location: usize, index: usize) {
         let (actor, bucket) = (1 + 2 * location + index, &steps.state.buckets[location]);
-        let Some(peer) = bucket.peers[index] else {
-            let inherited_time = (bucket.stopped_service_start_time)
-                .filter(|_| self.has_defect(Defect::InheritFromStoppedProcess));
-            if steps.state.time < MAX_START_COUNT {
-                steps.add(actor, "starts", |state| {
-                    state.time += 1;
-                    state.buckets[location].peers[index] = Some(Peer {
-                        start_time: state.time,
-                        service_start_time: inherited_time.unwrap_or(state.time),
-                        has_seen_delete: bucket.has_delete,
-                    });
-                });
-            }
-            return;
-        };
-        steps.add(actor, "stops", |state| {
-            state.buckets[location].peers[index] = None;
-            state.buckets[location].stopped_service_start_time = Some(peer.service_start_time);
-        });
-        if let Some(other) = bucket.peers[1 - index] {
-            let service_start_time = peer.service_start_time.min(other.service_start_time);
-            steps.add(actor, "receives a comparison of digests", |state| {
-                state.buckets[location].peers[index] = Some(Peer { service_start_time, ..peer });
+        if bucket.peers[index].is_some() {
+            steps.add(actor, "stops", |state| state.buckets[location].peers[index] = None);
+        } else if steps.state.time < MAX_START_COUNT {
+            steps.add(actor, "starts", |state| {
+                state.time += 1;
+                state.buckets[location].peers[index] =
+                    Some(Peer { start_time: state.time, has_seen_delete: bucket.has_delete });
             });
         }
     }
@@ -97,14 +72,12 @@ impl CopyTests {
         if is_registered || (is_copy_of_last && !self.has_defect(Defect::IgnoreFormerLocation)) {
             return;
         }
-        let counts_overlap = !is_in_place || self.has_defect(Defect::OverlapCountsInPlace);
         for peer in bucket.peers.iter().flatten() {
-            let is_older = peer.start_time < last.start_time;
-            if is_older || (counts_overlap && peer.service_start_time < last.start_time) {
+            if peer.start_time < last.start_time || self.has_defect(Defect::YoungerProcessCounts) {
                 // Only the delete of a test beside the running original may be forgotten.
                 let is_test = (last.location, location) == (1, 0) && last.is_concurrent;
                 steps.add(0, "starts, and discards its commits", |state| {
-                    (state.has_discarded, state.has_used_overlap) = (true, !is_older);
+                    state.has_discarded = true;
                     state.has_lost_delete = !is_test && !peer.has_seen_delete;
                 });
             }
@@ -148,6 +121,6 @@ impl Protocol for CopyTests {
     }
 
     fn is_goal(&self, state: &State) -> bool {
-        state.has_discarded && state.has_used_overlap
+        state.has_discarded
     }
 }

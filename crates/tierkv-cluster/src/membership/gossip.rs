@@ -102,19 +102,13 @@ pub(super) fn sync_with_random_peer(membership: &Membership) {
 pub(super) fn send_sync(membership: &Membership, peer: &Arc<Member>) {
     let members = vec![membership.get_local_member().to_record(), peer.to_record()];
     let digests = membership.view.lock().get_digests();
-    let service_start_ms = Some(membership.service_start_ms.load(Ordering::Relaxed));
-    let request = SyncRequest { digests, members, service_start_ms };
-    membership.transport.notify([peer], Body::Sync(request));
+    membership.transport.notify([peer], Body::Sync(SyncRequest { digests, members }));
 }
 
 fn answer_sync(membership: &Arc<Membership>, origin: Origin, request: SyncRequest) {
     send_indirect_proofs(membership, origin, &request);
     merge_update(membership, Update { members: request.members, ..Update::default() });
     membership.refute_failure();
-    // The sender and this process run on one bucket at the same time (V4).
-    if let Some(start_ms) = request.service_start_ms {
-        membership.service_start_ms.fetch_min(start_ms, Ordering::Relaxed);
-    }
     let first_bucket = membership.node.env.next_u64() as u16;
     let updates = membership.view.lock().collect_differences(
         &request.digests,

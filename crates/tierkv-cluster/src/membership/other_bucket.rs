@@ -18,7 +18,6 @@ use super::registration::Registration;
 use super::registry::{READ_CONCURRENCY, list_node_ids, read_registration};
 use super::stop_check::get_answer_timeout;
 use crate::error::ClusterError;
-use crate::transport::RegistrationDetails;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -43,7 +42,6 @@ pub(crate) fn hash_location(store: &Store) -> u64 {
 
 /// Returns whether `last` is not registered in `store`, and `store` has been served since before `last`
 /// started. One node must have done that, and so seen every manifest of `store` that `last` can have seen.
-/// If `last` ran at another location, processes that overlap suffice.
 pub(crate) async fn has_served_other_bucket(
     env: &Env,
     store: &Store,
@@ -56,20 +54,13 @@ pub(crate) async fn has_served_other_bucket(
     {
         return Ok(false);
     }
-    let counts_former_processes =
-        last.has_other_location(store) && !is_bug_planted("service_start_ignored");
     let check_peer = |registration: Registration| async move {
         // With one wrong clock, a generation is still no earlier than the registration, and `start_ms` no later than the start.
-        let is_older = |peer: &Member| peer.generation < last.start_ms;
         let is_candidate = |peer: &&Member| {
-            peer.node_id != node_id
-                && !peer.is_terminated()
-                && (counts_former_processes || is_older(peer))
+            peer.node_id != node_id && !peer.is_terminated() && peer.generation < last.start_ms
         };
         let Some(peer) = registration.get_member().filter(is_candidate) else { return Ok(false) };
-        Ok(request_answer(env, store, peer).await?.is_some_and(|answer| {
-            is_older(peer) || answer.service_start_ms.is_some_and(|time| time < last.start_ms)
-        }))
+        request_answer(env, store, peer).await
     };
     is_any_registration(store, check_peer).await
 }
@@ -114,16 +105,12 @@ pub(super) fn names_process(registration: &Registration, process_id: u64) -> boo
         || details.predecessors.iter().any(|process| process.process_id == process_id)
 }
 
-/// Returns the answer of the process of `peer` to a challenge. A later process of its node does not count.
-async fn request_answer(
-    env: &Env,
-    store: &Store,
-    peer: &Member,
-) -> Result<Option<RegistrationDetails>, ClusterError> {
+/// Returns whether the process of `peer` answers a challenge. A later process of its node does not count.
+async fn request_answer(env: &Env, store: &Store, peer: &Member) -> Result<bool, ClusterError> {
     let start_time = Instant::now();
     let Registration::Intact(_, challenged) = write_challenge(env, store, &peer.node_id).await?
     else {
-        return Ok(None);
+        return Ok(false);
     };
     let deadline = Instant::now() + get_answer_timeout(start_time.elapsed());
     while challenged.has_open_challenge() && Instant::now() < deadline {
@@ -134,8 +121,8 @@ async fn request_answer(
             && member.process_id == peer.process_id
             && (details.is_challenge_answered || details.challenge != challenged.challenge)
         {
-            return Ok(Some(details));
+            return Ok(true);
         }
     }
-    Ok(None)
+    Ok(false)
 }

@@ -169,7 +169,6 @@ async fn rewrite_registration(
     let StoredRegistration { content: latest, etag } =
         membership.latest_registration.lock().clone();
     let node_id = &membership.node.config.node_id;
-    let service_start_ms = membership.service_start_ms.load(Ordering::Relaxed);
     let decide = |registration: &Registration, stored: &Registration, may_create: bool| {
         ensure_not_replaced(membership, registration)?;
         let mut content = match registration {
@@ -191,7 +190,6 @@ async fn rewrite_registration(
             change(member);
             if membership.node.engine.get_features().contains(Feature::BucketHistory) {
                 details.location_hash = hash_location(&membership.node.store);
-                details.service_start_ms = Some(service_start_ms);
             }
             details.is_challenge_answered = details.challenge != 0;
         }

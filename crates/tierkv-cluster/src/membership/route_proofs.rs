@@ -64,8 +64,7 @@ pub(crate) async fn ping_unproven_peers(membership: Arc<Membership>, is_start_re
 fn request_indirect_proof(membership: &Membership, unproven: &Member) {
     let proven_peers = membership.list_peers(|peer| peer.is_live() && membership.is_proven(peer));
     let digests = membership.lock_view().get_digests();
-    let request =
-        SyncRequest { digests, members: vec![unproven.to_record()], service_start_ms: None };
+    let request = SyncRequest { digests, members: vec![unproven.to_record()] };
     membership.transport.notify(&membership.node.sample(proven_peers, 1), Body::Sync(request));
 }
 

@@ -52,8 +52,6 @@ pub(crate) struct Membership {
     pub(super) rewrite_request: Notify,
     /// The highest generation that peers have reported for this node ID.
     pub(super) reported_generation: AtomicU64,
-    /// Since this Unix time, some process has always run on this bucket.
-    pub(super) service_start_ms: AtomicU64,
 }
 
 impl Membership {
@@ -91,7 +89,6 @@ impl Membership {
             registration_loss: RegistrationLoss::default(),
             rewrite_request: Notify::new(),
             reported_generation: AtomicU64::new(0),
-            service_start_ms: AtomicU64::new(registration.member.generation),
             node,
             transport,
         }

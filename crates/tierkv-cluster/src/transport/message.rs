@@ -367,9 +367,6 @@ pub(crate) struct SyncRequest {
     /// The sender's records of itself and of the recipient.
     #[prost(message, repeated, tag = "2")]
     pub members: Vec<MemberRecord>,
-    /// Since this Unix time, some process has always run on the sender's bucket.
-    #[prost(uint64, optional, tag = "3")]
-    pub service_start_ms: Option<u64>,
 }
 
 /// The encoding of a member.
@@ -454,9 +451,6 @@ pub(crate) struct RegistrationDetails {
     /// The same for the node's latest process at another location, from which this object was copied.
     #[prost(fixed64, tag = "12")]
     pub former_location_hash: u64,
-    /// The process's [`SyncRequest::service_start_ms`] when it last wrote its registration again.
-    #[prost(uint64, optional, tag = "13")]
-    pub service_start_ms: Option<u64>,
     /// This record descends from one that replaced a damaged or lost object, so it may omit a running process.
     #[prost(bool, tag = "14")]
     pub is_rebuilt: bool,

@@ -188,11 +188,7 @@ fn largest_messages_fit_one_datagram() {
             is_owner_registered: true,
         }),
         Body::Confirm(Confirm { entries: vec![mark; MAX_MARK_COUNT], is_owner_registered: true }),
-        Body::Sync(SyncRequest {
-            digests: vec![1; BUCKET_COUNT],
-            members: vec![member; 2],
-            service_start_ms: Some(u64::MAX),
-        }),
+        Body::Sync(SyncRequest { digests: vec![1; BUCKET_COUNT], members: vec![member; 2] }),
     ] {
         assert!(encode_message(&wrap_body(body)).len() <= MAX_DATAGRAM_BYTES);
     }
