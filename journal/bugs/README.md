@@ -43,10 +43,12 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | partly fixed | 0.3/other-proxy-backlog | [Behind a proxy with large buffers, an abandoned backlog can undo later writes](backlog-behind-other-proxy.md) |
 | partly fixed | 0.3/replicas-2 | [Some namespaces of a lost zone have no usable replica](lost-zone-has-no-usable-replicas.md) |
 | partly fixed | 0.3/replicas-5 | [Replicas took more than 8% of `memory_limit`](replicas-exceed-memory-share.md) |
+| partly fixed | 0.3/second-failure | [A failover can take over 2 s on a busy machine](second-failure-fails-over-late.md) |
 | partly fixed | 0.3/storage-1, 0.3/forward-check-4 | [A small SSD cache briefly exceeds `disk_cache`](ssd-cache-exceeds-its-size.md) |
 | partly fixed | 0.3/tools-5 | [A joined CSV file stored values in the wrong fields](import-misses-renamed-header.md) |
 | partly fixed | 0.3/tools2-3, 0.3/journal-check-1, 0.3/journal-check-3, 0.3/journal-check-4, 0.3/journal-check-5 | [A promotion can keep one row of a transaction, and lose the others](promotion-splits-transaction.md) |
 | partly fixed | 0.3/values-6, 0.3/values-7, 0.3/outside-4 | [A script failed with 40 undeclared keys, or with one random one](script-fails-with-few-undeclared-keys.md) |
+| partly fixed | 0.3/values-9 | [The Lua heaps of many threads took a node beyond `memory_limit`](lua-heaps-exceed-memory-limit.md) |
 | partly fixed | cluster-7, 0.3/N36 | [Nodes that were cut off took namespaces from healthy ones](cut-off-nodes-take-namespaces.md) |
 | partly fixed | K11 | [Real damage keeps the damage from wrong 404s from being withdrawn](real-damage-blocks-withdrawal.md) |
 | partly fixed | K14 | [Writes kept failing on an HTTP store that accepts connections slowly](slow-accepts-stop-writes.md) |
@@ -235,7 +237,6 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | 0.3/restore-check-4 | [A late DELETE removed a file of a successful export](late-delete-removes-export-file.md) |
 | fixed | 0.3/restore-check-6 | [After a repair has dropped an `ERASE`, the role `write` passes its block with `IMPORT`](writer-imports-past-lost-erasure.md) |
 | fixed | 0.3/restore-rerun | [The rerun of a killed restore said that a bulk import is open](rerun-of-restore-finds-ingest-busy.md) |
-| fixed | 0.3/second-failure | [A failover took up to 4 s, above all just after another node's return](second-failure-fails-over-late.md) |
 | fixed | 0.3/serving-check-1, 0.3/serving-check-2, 0.3/serving-check-3 | [A contended backlog is very slow, and its writes to deleted keys can fail](contended-backlog-is-slow-or-refused.md) |
 | fixed | 0.3/serving-check-5 | [Behind a proxy, an abandoned backlog that has been contended replaces later writes](contended-backlog-replaces-later-write.md) |
 | fixed | 0.3/serving-check-6 | [Wrong 404s before a long outage made all nodes exit](wrong-404-before-outage-stops-nodes.md) |
@@ -274,7 +275,6 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | 0.3/values-4, 0.3/history-6, 0.3/clients-1 | [`ONCE` recorded a transient refusal, so no retry applied](request-id-records-refusal.md) |
 | fixed | 0.3/values-5, 0.3/stress-5 | [One transaction blocked its event loop for up to 54 s](transaction-blocks-event-loop.md) |
 | fixed | 0.3/values-8 | [A write beyond a transaction's reply limit got `ERR`, but applied](write-beyond-reply-limit-applies.md) |
-| fixed | 0.3/values-9 | [The Lua heaps of many threads took a node beyond `memory_limit`](lua-heaps-exceed-memory-limit.md) |
 | fixed | 0.3/watch-start | [A restarted node committed transactions before it knew of their lost watches](restarted-node-misses-lost-watches.md) |
 | fixed | backup-late-journal | [A former owner uploaded an erased row to the backup after the receipt was complete](former-owner-journals-erased-row.md) |
 | fixed | backup-paused | [A paused `backup` uploaded erased rows after their receipts were complete](paused-backup-uploads-erased-rows.md) |

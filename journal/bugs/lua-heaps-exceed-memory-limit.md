@@ -1,7 +1,7 @@
 # The Lua heaps of many threads took a node beyond `memory_limit`
 
 - ID: 0.3/values-9
-- State: fixed
+- State: partly fixed
 - Found by: an independent model tester
 - Test: `test_lua_heaps_of_all_threads_are_bounded` in `tests/known_bugs/test_memory.py`
 
@@ -17,6 +17,8 @@ Each thread's Lua heap and buffers were outside the memory budget.
 
 Beyond its first MiB, a script reserves its heap and buffers from a total of the size of `client_buffer_limit`. One script at a time may exceed that total, so a script that runs alone is never refused. Any other gets `OOM`, which no request record keeps.
 With only that, the tester's node still reached 309 to 344 MiB, because each refused script had first rendered its list. So a read of a collection now reserves the room for its reply in steps, and starts again after each.
+
+**Still open.** The tester's case now peaks at 274 to 289 MiB, within the allowed 307. In one of four runs, the node had already reached 251 MiB before the scripts, and then 313. That was not traced, and has no expected failure.
 
 ## Cost
 

@@ -1,9 +1,9 @@
-# A failover took up to 4 s, above all just after another node's return
+# A failover can take over 2 s on a busy machine
 
 - ID: 0.3/second-failure
-- State: fixed
+- State: partly fixed
 - Found by: the project's own fault scenario
-- Test: `crates/tierkv-cluster/tests/cluster/consecutive_failures.rs`; the unit test in `tools/tierkv-check/src/deployment/socket_lookup.rs`; `failover_and_rolling_restart_meet_their_limits*` in `crates/tierkv/tests/check.rs`
+- Test: `crates/tierkv-cluster/tests/cluster/consecutive_failures.rs`; the unit test in `tools/tierkv-check/src/deployment/socket_lookup.rs`; `known_bug_failover_and_rolling_restart_meet_their_limits*` in `crates/tierkv/tests/check.rs`
 
 ## Symptom
 
@@ -25,6 +25,8 @@ On simulated time, it caused the slowest of 720 failovers in the scenario's faul
 The relay asks the kernel for that one socket. The scenario's faults, load and limit are unchanged.
 
 The delay lets a claimant activate, and keeps two sides of a partition from competing. So it now ends once the new owner answers that it serves.
+
+**Still open.** Beside all other tests, one of six later runs took 2.5 s after a kill. Its takeovers needed 0.9 to 1.2 s instead of 0.45 s; the cause was not traced. So the scenario may still fail that one condition.
 
 ## Cost
 

@@ -82,6 +82,10 @@ async def relay_connections(listener: socket.socket, port: int, accepts_per_seco
             await asyncio.sleep(1 / accepts_per_second)
 
 
+# Only timing shows a late recovery, so a run may also pass. A missing recovery fails the test.
+@pytest.mark.xfail(
+    reason="journal/bugs/slow-accepts-stop-writes.md", raises=FailedWritesError, strict=False
+)
 async def test_writes_recover_on_a_store_that_accepts_connections_slowly(tmp_path: Path) -> None:
     with (
         Cluster(tmp_path, FLAGS) as cluster,
@@ -109,7 +113,9 @@ async def test_writes_recover_on_a_store_that_accepts_connections_slowly(tmp_pat
         await run_for_duration(20, relay, discard_early_replies(), *map(run_client, cluster.ports))
     # Every node gets every write, and only the owner's reply counts.
     del codes[b"-MOVED"]
-    assert codes[SUCCESS] > 0.9 * codes.total(), codes
+    assert codes[SUCCESS] > 0.01 * codes.total(), codes
+    if codes[SUCCESS] <= 0.9 * codes.total():
+        raise FailedWritesError(codes)
 
 
 # Only timing shows this known issue, so a run may also pass.

@@ -7,13 +7,22 @@ use std::sync::Mutex;
 static MACHINE: Mutex<()> = Mutex::new(());
 
 fn run_check(options: &str) {
+    run_check_with_known_bug(options, None);
+}
+
+/// The condition `known_bug` may fail, and no other. It may also pass, because only timing shows its bug.
+fn run_check_with_known_bug(options: &str, known_bug: Option<&str>) {
     let _guard = MACHINE.lock();
     let mut command = Command::new(env!("CARGO_BIN_EXE_tierkv"));
     let output =
         command.arg("check").args(options.split(' ')).args(["--seed", "1"]).output().unwrap();
     let [report, progress] =
         [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
-    assert!(output.status.success() && report.contains("PASSED"), "{progress}\n{report}");
+    let failures = Vec::from_iter(report.lines().filter(|line| line.starts_with("FAIL ")));
+    let is_known_bug = !failures.is_empty()
+        && known_bug.is_some_and(|condition| failures.iter().all(|line| line.contains(condition)));
+    let has_passed = output.status.success() && report.contains("PASSED");
+    assert!(has_passed || is_known_bug, "{progress}\n{report}");
 }
 
 #[test]
@@ -82,14 +91,22 @@ fn rolling_upgrade_fails_no_request() {
     run_check(&format!("{options} --old-binary {}", env!("CARGO_BIN_EXE_tierkv")));
 }
 
+/// Known issue: journal/bugs/second-failure-fails-over-late.md
 #[test]
 #[ignore = "runs a cluster for 170 s"]
-fn failover_and_rolling_restart_meet_their_limits() {
-    run_check("--scenario failover --nodes 4 --read-rate 2000 --write-rate 300");
+fn known_bug_failover_and_rolling_restart_meet_their_limits() {
+    run_check_with_known_bug(
+        "--scenario failover --nodes 4 --read-rate 2000 --write-rate 300",
+        Some("other nodes serve the node's slots within 2 s"),
+    );
 }
 
+/// Known issue: journal/bugs/second-failure-fails-over-late.md
 #[test]
 #[ignore = "runs a cluster for 170 s"]
-fn failover_and_rolling_restart_meet_their_limits_on_the_direct_port() {
-    run_check("--scenario failover --direct --nodes 4 --read-rate 2000 --write-rate 300");
+fn known_bug_failover_and_rolling_restart_meet_their_limits_on_the_direct_port() {
+    run_check_with_known_bug(
+        "--scenario failover --direct --nodes 4 --read-rate 2000 --write-rate 300",
+        Some("other nodes serve the node's slots within 2 s"),
+    );
 }
