@@ -13,6 +13,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | open | 0.3/operator-7 | [A key that is erased in format 1 takes writes after `tierkv upgrade`](erasure-in-format-1-gets-no-block.md) |
 | open | 0.3/relay-check-4 | [Three broken paths to one of eight nodes eject it repeatedly](several-broken-paths-eject-node-repeatedly.md) |
 | open | 0.3/slow-backlog | [A slow backlog that is contended for long gets errors](slow-contended-backlog-exhausts-buffers.md) |
+| open | 0.3/third-check-1 | [After one wait for the rate limit, a slow pipeline can get `UNAVAILABLE`](slow-limited-pipeline-is-refused.md) |
 | open | 0.3/warm-up-1 | [A planned move can miss hot rows that were written at the very start of an epoch](planned-move-misses-early-rows.md) |
 | open | K18 | [A node that lacks CPU time fails pipelined writes instead of slowing them](writes-fail-without-cpu-time.md) |
 | open | K20 | [A rolling restart and growth fail a few writes](planned-moves-fail-writes.md) |
