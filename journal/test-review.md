@@ -206,6 +206,7 @@ Independent model reviewers judged these later changes **weaker**, and they are 
 | Short scripts in one transaction | They share 3 s instead of 0.5 s |
 | Rows of replicas | 14% instead of 10%. The promised 8% is an expected failure |
 | The reply to a forwarded write on a slow link | Real processes use a `write_timeout` of 2 s against the limit of 5 s. A test on simulated time has the default |
+| A copy's cache directory after rolling restarts | An expected failure, because [its fix restored deleted keys](bugs/rollback-guard-shared-with-copy.md) |
 | The required probe `disconnect_for_unsettled_write` | It is now `lost_write_expired`. The disconnect remains for owners of 0.3.0, and has no test |
 | `node_stays_within_its_limit` | Its nodes now default to at most four threads |
 

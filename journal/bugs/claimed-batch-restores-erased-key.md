@@ -17,7 +17,7 @@ An export that includes an `ERASE` has only later rows, so its rows pass that en
 
 While the entry blocks writes, it drops the row whatever batch the command names. Refusing future batches would not do: the head's batch works too. After the block, the same user may write the key anyway.
 
-`--bulk` still trusts the batch. It needs write access to the bucket, which includes the manifests. If a repair has dropped the entry, the claim still passes (restore-check-6).
+`--bulk` still trusts the batch. It needs write access to the bucket, which includes the manifests. An entry that a repair has dropped [was a further bug](writer-imports-past-lost-erasure.md).
 
 ## Cost
 

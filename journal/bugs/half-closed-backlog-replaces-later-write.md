@@ -1,7 +1,7 @@
 # After ioredis's `disconnect()`, its backlog replaces later writes
 
 - ID: 0.3/clients2-4
-- State: fixed while the node has memory to spare
+- State: partly fixed, while the node has memory to spare
 - Found by: an independent model tester of client libraries
 - Test: `half_closed_backlog_replaces_no_later_write`, and the expected failure `known_bug_half_closed_backlog_replaces_no_later_write_with_small_client_buffers`, in `crates/tierkv-server/tests/server/abandoned_backlogs.rs`
 

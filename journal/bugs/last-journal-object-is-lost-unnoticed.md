@@ -1,7 +1,7 @@
 # The deletes of an epoch's last journal object return if the backup loses it
 
 - ID: 0.3/leads-14
-- State: fixed for one lost object; no fix exists for the loss of everything that the last upload wrote
+- State: partly fixed, for one lost object; no fix exists for the loss of everything that the last upload wrote
 - Found by: an independent model tester of 0.3.0
 - Test: `promotion_keeps_the_deletes_of_a_lost_or_corrupt_last_journal_object` in `tests/simulation/tests/simulation/backups.rs`; `test_loss_of_the_last_journal_object_undoes_no_delete` and the expected failure `test_known_bug_loss_of_the_whole_journal_is_detected` in `tests/known_bugs/test_backups.py`
 
