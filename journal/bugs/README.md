@@ -35,7 +35,9 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | partly fixed | 0.3/cluster-1, 0.3/cluster-2, 0.3/guard-check-1, 0.3/guard-check-2 | [A node that started first served a restored bucket, although others remembered a later state](first-node-serves-restored-bucket.md) |
 | partly fixed | 0.3/cluster-15, 0.3/N27, 0.3/failover-check-4 | [With `presume_exit`, a rebooted witness does not end a block promptly](rebooted-witness-does-not-end-block.md) |
 | partly fixed | 0.3/connectors-2, 0.3/core-check-3 | [A pooled connection was refused for only one caller's lost watch](pooled-connection-passes-lost-watch.md) |
+| partly fixed | 0.3/failover-check-2, 0.3/relay-check-1 | [An old copy at another location is served, although nodes that joined after it remember later deletes](old-copy-at-another-location-is-served.md) |
 | partly fixed | 0.3/gate-check-1 | [Concurrent pipelines of the same keys expire on a busy node](concurrent-backlogs-expire.md) |
+| partly fixed | 0.3/history-4, 0.3/clients-13 | [After a pause of the load balancer, an abandoned write replaces a later one](paused-balancer-replaces-later-write.md) |
 | partly fixed | 0.3/leads-14 | [The deletes of an epoch's last journal object return if the backup loses it](last-journal-object-is-lost-unnoticed.md) |
 | partly fixed | 0.3/N18 | [While an erase prefix is added, a `DEL` erases without `allow_erase`](delete-erases-while-prefix-is-added.md) |
 | partly fixed | 0.3/N28 | [In a cold start, reads on the endpoint took over 2 s](cold-reads-exceed-two-seconds.md) |
@@ -59,6 +61,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | partly fixed | K21 | [A cluster of 1,000 nodes never became stable](thousand-nodes-are-unstable.md) |
 | partly fixed | K26 | [Password guesses were not limited across connections, and the default ledger key is in the bucket](unlimited-guesses-of-passwords-and-deleted-keys.md) |
 | partly fixed | N17 | [A user with the role `read` blocked an event loop for up to 0.5 s with each script](read-only-script-blocks-event-loop.md) |
+| partly fixed | N8, 0.3/export-check-4, 0.3/tools3-4 | [The import of the cluster's own export restored trimmed and expired data](import-restores-trimmed-and-expired-data.md) |
 | partly fixed | operator-8, tiers-2, 0.3/N35, 0.3/second-check-2 | [A restore test with a node's usual cache directory later blocked the live cluster](rollback-guard-shared-with-copy.md) |
 | partly fixed | t-clients-5, g-server-2, g-server-3 | [The health check of redis-py lost its `WATCH`](health-check-loses-watch.md) |
 | partly fixed | test-cluster-4 | [A restart with wiped disks on the same machines needed an operator](proof-of-exit-is-lost.md) |
@@ -156,7 +159,6 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | 0.3/core2-5 | [A paused `node forget` forgot a later process, which then returned a deleted key](paused-forget-replaces-later-registration.md) |
 | fixed | 0.3/core2-6 | [A jump of the monotonic clock, or a wrong 404, completed a receipt before a late upload](monotonic-jump-completes-receipt.md) |
 | fixed | 0.3/debt-limit | [A write beyond the rate limit's debt can undo a later write](write-beyond-debt-limit-undoes-later-write.md) |
-| fixed | 0.3/failover-check-2, 0.3/relay-check-1 | [An old copy at another location is served, although nodes that joined after it remember later deletes](old-copy-at-another-location-is-served.md) |
 | fixed | 0.3/failover-check-3, 0.3/relay-check-2 | [The graceful stop of a relay made the writes of two other nodes indeterminate](stop-of-relay-fails-writes.md) |
 | fixed | 0.3/final-check-1 | [On a busy node, a write that waited for the rate limit replaces a later write](rate-limited-write-replaces-later-write.md) |
 | fixed | 0.3/final-check-2 | [A rate-limited pipeline fails beside deletes of other keys](unrelated-deletes-fail-rate-limited-pipeline.md) |
@@ -175,7 +177,6 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | 0.3/history-10, 0.3/history-14, 0.3/failover-check-1 | [A node without TCP to its peers failed over late, and a second one much later](slow-failover-without-peer-tcp.md) |
 | fixed | 0.3/history-11 | [A healthy node closes busy connections after another node's restart](rebalancing-closes-busy-connections.md) |
 | fixed | 0.3/history-3, 0.3/history-12, 0.3/stress-3 | [Abandoned writes are not ordered against the undeclared keys of a script](abandoned-write-and-undeclared-key.md) |
-| fixed | 0.3/history-4, 0.3/clients-13 | [After a pause of the load balancer, an abandoned write replaces a later one](paused-balancer-replaces-later-write.md) |
 | fixed | 0.3/history-5, 0.3/stress-4 | [An abandoned write undoes a move, an empty store or a past expiry](removals-without-hold.md) |
 | fixed | 0.3/history-7, 0.3/history-8, 0.3/history-9 | [In an outage, read-only scripts failed on cached keys, and delayed other reads](scripts-delay-reads-in-outage.md) |
 | fixed | 0.3/last-check-1 | [A committed transaction counted as a lost watch, and failed other clients' transactions](committed-exec-counts-as-lost-watch.md) |
@@ -412,7 +413,6 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | leads-9 | [One failing object stopped the scrubber, so a recoverable loss became permanent](failing-object-stops-scrubber.md) |
 | fixed | n-tools-1 | [`migrate` stopped once all nodes had new addresses](migration-stops-after-node-replacement.md) |
 | fixed | n-tools-2 | [In an outage, a read from the SSD failed between a refused write and an old one](ssd-read-fails-behind-refused-write.md) |
-| fixed | N8, 0.3/export-check-4, 0.3/tools3-4 | [The import of the cluster's own export restored trimmed and expired data](import-restores-trimmed-and-expired-data.md) |
 | fixed | o-serving-2 | [A rolling restart failed the writes of threads that share a GLIDE client and a key](glide-turn-check-fails-rolling-restart.md) |
 | fixed | o-serving-3 | [After a move, the asyncio client of GLIDE reverses concurrent calls](glide-reverses-concurrent-calls.md) |
 | fixed | o-serving-4 | [When a crashed node returns, a GLIDE pipeline can undo its `DEL` without an error](glide-pipeline-reorders-after-quick-restart.md) |
