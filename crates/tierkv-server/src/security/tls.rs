@@ -8,7 +8,9 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::crypto::aws_lc_rs;
 use tokio_rustls::rustls::pki_types::pem::{self, PemObject};
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use tokio_rustls::rustls::server::{VerifierBuilderError, WebPkiClientVerifier};
+use tokio_rustls::rustls::server::{
+    NoServerSessionStorage, VerifierBuilderError, WebPkiClientVerifier,
+};
 use tokio_rustls::rustls::{self, RootCertStore, ServerConfig};
 
 /// Paths of PEM files.
@@ -70,7 +72,13 @@ impl TlsConfig {
         };
         let key = PrivateKeyDer::from_pem_file(&self.key_file)
             .map_err(|error| convert_pem_error(error, &self.key_file, "private key"))?;
-        let config = builder.with_single_cert(read_certificates(&self.certificate_file)?, key)?;
+        let mut config =
+            builder.with_single_cert(read_certificates(&self.certificate_file)?, key)?;
+        // A resumed session skips the verifier, so it would outlast the expiry of the client's certificate.
+        if self.client_ca_file.is_some() {
+            config.session_storage = Arc::new(NoServerSessionStorage {});
+            config.send_tls13_tickets = 0;
+        }
         Ok(TlsAcceptor::from(Arc::new(config)))
     }
 }

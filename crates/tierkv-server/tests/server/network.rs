@@ -12,7 +12,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::pki_types::PrivateKeyDer;
-use tokio_rustls::rustls::{ClientConfig, RootCertStore};
+use tokio_rustls::rustls::{ClientConfig, HandshakeKind, RootCertStore};
 
 use crate::client::{CLOSED, Client, encode_commands};
 use crate::harness::{Node, start_single_node, wait_until};
@@ -159,6 +159,11 @@ pub async fn start_tls(
     trusted: &Authority,
     issuer: Option<&Authority>,
 ) -> Client {
+    let connector = create_connector(trusted, issuer);
+    Client::new(connector.connect("localhost".try_into().unwrap(), stream).await.unwrap())
+}
+
+fn create_connector(trusted: &Authority, issuer: Option<&Authority>) -> TlsConnector {
     let mut roots = RootCertStore::empty();
     roots.add(trusted.der().clone()).unwrap();
     let provider = Arc::new(tokio_rustls::rustls::crypto::aws_lc_rs::default_provider());
@@ -172,8 +177,28 @@ pub async fn start_tls(
             builder.with_client_auth_cert(vec![certificate.der().clone()], key).unwrap()
         }
     };
-    let connector = TlsConnector::from(Arc::new(config));
-    Client::new(connector.connect("localhost".try_into().unwrap(), stream).await.unwrap())
+    TlsConnector::from(Arc::new(config))
+}
+
+#[tokio::test]
+async fn tls_resumes_no_session_that_has_a_client_certificate() {
+    let (directory, authority) = (tempfile::tempdir().unwrap(), create_authority());
+    let mutual = write_tls_files(directory.path(), &authority);
+    let server_only = TlsConfig { client_ca_file: None, ..mutual.clone() };
+    for (tls, second_kind) in [(server_only, HandshakeKind::Resumed), (mutual, HandshakeKind::Full)]
+    {
+        let listening =
+            start_listening_node(NetworkConfig { tls: Some(tls), ..NetworkConfig::default() })
+                .await;
+        let connector = create_connector(&authority, Some(&authority));
+        for expected in [HandshakeKind::Full, second_kind] {
+            let stream = TcpStream::connect(listening.client_address).await.unwrap();
+            let stream = connector.connect("localhost".try_into().unwrap(), stream).await.unwrap();
+            assert_eq!(stream.get_ref().1.handshake_kind(), Some(expected));
+            // The tickets precede this reply.
+            assert_eq!(Client::new(stream).call("PING").await, "+PONG");
+        }
+    }
 }
 
 #[tokio::test]
