@@ -3,8 +3,6 @@
 import signal
 import time
 
-import pytest
-
 import tierkv
 from connection import Connection
 from deployment import Deployment, check_promise, holds_within
@@ -91,10 +89,11 @@ def test_delete_needs_allow_erase_while_an_erase_prefix_is_added(
     check_promise(not is_erased, "the delete erased without allow_erase")
 
 
-@pytest.mark.known_bug("0.3/N18")
-def test_known_bug_delete_has_an_audit_line_while_an_erase_prefix_is_added(
+def test_delete_has_an_audit_line_while_an_erase_prefix_is_added(
     deployment: Deployment, has_trigger: bool
 ) -> None:
-    assert is_erased_after_new_prefix(deployment, has_trigger, "default")
+    if not is_erased_after_new_prefix(deployment, has_trigger, "default"):
+        assert has_trigger
+        return
     has_line = holds_within(lambda: '"del"' in deployment.read_log("audit"), 5)
     check_promise(has_line, "the delete erased without an audit line")

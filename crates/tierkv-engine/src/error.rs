@@ -83,9 +83,15 @@ pub enum WriteError {
     )]
     PossiblyErased,
     #[error(
-        "erase_prefixes has changed, so this delete needs allow_erase; no part of the request was applied"
+        "erase_prefixes has changed, and this delete was not checked for allow_erase and audit_log as an \
+         erasure; no part of the request was applied, so repeat it"
     )]
     ErasureDenied,
+    #[error(
+        "format version 1 cannot record an ERASE, so no part of the request was applied; use DEL, and \
+         erase the key after `tierkv upgrade`"
+    )]
+    ErasureNeedsUpgrade,
     #[error("this request ID was used with other arguments")]
     IdMismatch,
     #[error(transparent)]

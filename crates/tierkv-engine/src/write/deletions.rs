@@ -353,7 +353,8 @@ impl Transaction<'_> {
         self.deletions.mirror_id = None;
     }
 
-    /// Call it for a user without `allow_erase`. The check of its rights may have preceded a new prefix.
+    /// Call it for a user without `allow_erase`, and for a delete without its audit line. Both checks may
+    /// have preceded a new prefix.
     #[inline]
     pub fn set_denies_erase(&mut self, denies_erase: bool) {
         self.deletions.denies_erase = denies_erase;
@@ -371,23 +372,18 @@ impl Transaction<'_> {
         }
     }
 
-    /// Returns false if the format has no ledger.
-    fn erase_key(&mut self, key: Key<'_>) -> bool {
+    /// Fails the request if the format has no ledger, because no later block could cover `key`.
+    fn erase_key(&mut self, key: Key<'_>) {
         self.put(key, RecordKind::Tombstone, Expiry::NEVER, &[]);
-        self.add_entry(key, Deletion::Erase)
+        if !self.add_entry(key, Deletion::Erase) {
+            self.refuse_request(WriteError::ErasureNeedsUpgrade);
+        }
     }
 
     /// Deletes `keys` with entries that are kept forever, and returns the receipt.
     pub fn erase_keys(&mut self, keys: &[Key<'_>]) -> String {
-        let mut has_entries = true;
-        for key in keys {
-            has_entries &= self.erase_key(*key);
-        }
-        match has_entries {
-            true => self.deletions.ledger.create_receipt(self.get_time_ms(), keys),
-            // A node of format version 1 may have to check it.
-            false => self.get_time_ms().to_string(),
-        }
+        keys.iter().for_each(|key| self.erase_key(*key));
+        self.deletions.ledger.create_receipt(self.get_time_ms(), keys)
     }
 
     /// Checks a row that [`Namespace::declare_imported_row`] declared against all published and

@@ -74,8 +74,15 @@ async fn upgrade_sets_the_floor_and_ends_unbound_receipts() {
     let old_ms = node.namespace.get_time_ms();
     get_reply(node.namespace.clear()).await.unwrap();
     node.set("kept", "value").await;
-    let receipt = erase_key(&node, "old").await;
-    assert!(receipt.parse::<u64>().is_ok(), "a node of format version 1 must accept {receipt}");
+    let request = node.create_request("kept", |transaction, key| transaction.erase_keys(&[key]));
+    let reply = get_reply(node.namespace.submit(request)).await;
+    assert!(matches!(reply, Err(WriteError::ErasureNeedsUpgrade)), "{reply:?}");
+    // This is the ERASE of release 0.1.0.
+    let request = node.create_request("old", |transaction, key| {
+        transaction.delete(key);
+        transaction.get_time_ms().to_string()
+    });
+    let receipt = get_reply(node.namespace.submit(request)).await.unwrap();
     sleep_seconds(100).await;
     assert_eq!(check_erasure(&node, "old", &receipt).await, ErasureState::Complete);
     assert_eq!(check_erasure(&node, "kept", &receipt).await, ErasureState::Rewritten);

@@ -218,6 +218,25 @@ impl Session {
         }
     }
 
+    /// Returns whether `request` could erase under a new prefix, although [`Self::audit_command`] logs no
+    /// delete for it. An `EXEC` with `has_lua_script` cannot be told from its scripts, which owners log.
+    #[inline]
+    pub(super) fn lacks_audit_line(&self, request: &Request<'_>, has_lua_script: bool) -> bool {
+        let server = &self.worker.server;
+        if server.audit_log.is_none() || self.is_link() {
+            return false;
+        }
+        let (command, arguments) = unwrap_command(request);
+        let is_delete = |event: &AuditEvent| matches!(&*event.action, "del" | "unlink");
+        match command.id {
+            CommandId::Del | CommandId::Unlink => {
+                list_erased_keys(command, arguments, &server.engine).next().is_none()
+            }
+            CommandId::Exec => !has_lua_script && !self.queued_audit_events.iter().any(is_delete),
+            _ => false,
+        }
+    }
+
     #[inline(never)]
     fn add_audit_events(&mut self, request: &Request<'_>) {
         let worker = &self.worker;

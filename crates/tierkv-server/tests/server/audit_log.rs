@@ -5,9 +5,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
+use tierkv_format::StoredSettings;
 use tierkv_server::{AuditFile, Port};
 
 use crate::access_rules::{connect_as, create_deployment, set_erase_prefix, wrap_in_script};
+use crate::erase_blocks::store_settings;
 use crate::harness::Node;
 
 /// Nodes that share one log.
@@ -166,4 +168,50 @@ async fn log_is_rotated_by_a_rename_and_counts_the_lines_that_it_loses() {
     client.call("ERASE b:4").await;
     assert_eq!(cluster.close_and_summarize(), ["- - - 0", "b erase ok 1", "- lost unknown 2"]);
     assert_eq!(read_lines(&rotated_path)[0]["action"], json!("erase"));
+}
+
+/// Queues `commands` on the owner and on another node, adds the prefix `new:` to `old:`, and returns the
+/// replies to both `EXEC`s, and the log.
+async fn execute_after_new_prefix(commands: &[&str]) -> (Vec<String>, Vec<String>) {
+    let cluster = start_cluster().await;
+    set_erase_prefix(&cluster.nodes, "old:").await;
+    let mut clients = Vec::new();
+    for node in &cluster.nodes {
+        let mut client = connect_as(node, Port::Proxy, "root").await;
+        client.call("MULTI").await;
+        for command in commands {
+            assert_eq!(client.call(command).await, "+QUEUED");
+        }
+        clients.push(client);
+    }
+    let erase_prefixes = Some(["new:", "old:"].map(String::from).into_iter().collect());
+    store_settings(&cluster.nodes[0], StoredSettings { erase_prefixes, ..Default::default() })
+        .await;
+    tokio::time::sleep(Duration::from_secs(60)).await;
+    let mut replies = Vec::new();
+    for mut client in clients {
+        replies.push(client.call("EXEC").await);
+    }
+    (replies, cluster.close_and_summarize())
+}
+
+#[tokio::test(start_paused = true)]
+async fn queued_delete_erases_only_with_a_line() {
+    let (replies, lines) = execute_after_new_prefix(&["DEL new:1"]).await;
+    assert!(replies.iter().all(|reply| reply.starts_with("-ERR erase_prefixes")), "{replies:?}");
+    assert_eq!(lines, [""; 0]);
+    let (_, lines) = execute_after_new_prefix(&["DEL other:{t}", "UNLINK old:{t}"]).await;
+    assert_eq!(lines, ["root unlink ok 1"; 2]);
+    let (_, lines) = execute_after_new_prefix(&[&wrap_in_script("{t}", "DEL new:{t}")]).await;
+    assert_eq!(lines, ["root eval|del ok 1"; 2]);
+    let (replies, _) = execute_after_new_prefix(&["DEL other:1"]).await;
+    assert_eq!(replies, ["*[:0]"; 2]);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a line lacks the digest of an erased key")]
+async fn known_bug_line_of_a_delete_has_the_keys_of_a_new_prefix() {
+    let (_, lines) = execute_after_new_prefix(&["DEL old:{t} new:{t}"]).await;
+    let is_complete = !lines.contains(&"root del ok 1".to_owned());
+    assert!(is_complete, "a line lacks the digest of an erased key");
 }

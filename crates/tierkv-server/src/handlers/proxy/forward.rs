@@ -30,12 +30,20 @@ pub(super) struct Forward {
     /// With the number of its earlier `WATCH` commands.
     pub watch: Option<(Arc<RemoteWatch>, u32)>,
     pub needs_once_element: bool,
+    /// The result of [`Session::lacks_audit_line`].
+    pub lacks_audit_line: bool,
 }
 
 impl Forward {
     #[inline]
     pub fn new(access: Access) -> Self {
-        Self { access, write_target: None, watch: None, needs_once_element: false }
+        Self {
+            access,
+            write_target: None,
+            watch: None,
+            needs_once_element: false,
+            lacks_audit_line: false,
+        }
     }
 }
 
@@ -162,7 +170,7 @@ impl Session {
             request: proxy.forwarder.requests.add_request(encoded, &self.worker.buffer_pool),
             is_resp3: self.protocol == tierkv_commands::Protocol::Resp3,
             drop_erased_writes: self.user.as_ref().is_some_and(|user| user.drop_erased_writes),
-            denies_erase: self.is_erase_denied(),
+            denies_erase: self.is_erase_denied() || forward.lacks_audit_line,
             lacks_admin_role: self.lacks_admin_role(),
             is_accepted: false,
             write: (access.is_write()).then(|| {

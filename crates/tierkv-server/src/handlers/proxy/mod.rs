@@ -98,6 +98,7 @@ impl Session {
             _ => Access::Query,
         };
         let mut forward = Forward::new(access);
+        forward.lacks_audit_line = access.is_write() && self.lacks_audit_line(request, false);
         let Some(slot) = self.find_single_slot(request)? else {
             if access.is_write() && !self.may_split_transactions() {
                 return Err(Refusal::Fixed(NOT_ATOMIC_ERROR));
@@ -253,6 +254,7 @@ impl Session {
             write_target: position.zip(script.get_write_kind()),
             watch,
             needs_once_element: script.needs_once_element,
+            lacks_audit_line: self.lacks_audit_line(request, script.has_lua_script),
         };
         if let ([(slot, encoded)], None, false) =
             (&parts[..], &forward.watch, transaction.is_cross_slot)
