@@ -34,5 +34,5 @@ Waiting for every registered node before a claim was rejected, because one dead 
 
 ## Limits
 
-Nothing protects the time until a node that remembers has started, and about 500 ms more. A commit is remembered across a crash after about 2 s. Nodes of 0.3.0 neither remember nor check commits.
+Nothing protects the time until a node that remembers has started, and about 500 ms more. Until then, the running nodes have the disks and objects of a cluster that was stopped when the copy was taken. A commit is remembered across a crash after about 2 s. Nodes of 0.3.0 neither remember nor check commits.
 Without a ledger, and for the start or end of a snapshot or an import, only the counter applies. A copy from before the ledger's floor was last set passes if its owner sets that floor again.

@@ -19,7 +19,8 @@ The import reads the restore entry of the move's destination, leaves that key, a
 
 At first that entry existed only beside a snapshot. Now every move writes it, and it is kept as long as the entry of the source's delete (L12). `--replace-moved-data` ignores it, as a key that is refreshed by `RENAME` needs.
 
-Nodes of 0.3.0 write and keep the entry only beside a snapshot, so their moves are not protected. A promotion therefore gives it to all journaled keys, but only beside a journal of such nodes (0.3/import-check-5).
+Nodes of 0.3.0 write and keep the entry only beside a snapshot, so their moves are not protected. Such a move has the records of a delete and an unrelated insert, so only refusing every export from before the upgrade would cover it, which would make those exports useless.
+A promotion gives the entry to all journaled keys, but only beside a journal of such nodes (0.3/import-check-5).
 
 ## Cost
 

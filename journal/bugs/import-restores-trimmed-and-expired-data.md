@@ -20,7 +20,12 @@ For an export of its verified history, the cluster also compares each row with t
 At first an absent key counted as deleted, so the import silently omitted the keys that a restore had removed (0.3/export-check-1). Equal elements of a list also counted once (0.3/export-check-2). And only `--undo-flushall` lifted the rule, which also revived dropped tables; beside a drop, the error omitted the keys that were left (0.3/export-check-4).
 The rule also missed a namespace that had only bulk imports at its export, and was off for `--bulk` beside another file, which is now refused (0.3/tools3-4). See `export_of_only_bulk_imported_rows_restores_no_expired_key` in `deletes.rs`.
 
-A key, field or member that ended and was then written again looks overwritten, so the import still restores its exported value. Telling them apart would need an entry for every trim and TTL, as beside a snapshot.
+A key, field or member that ended and was then written again looks overwritten, so the import still restores its exported value. Two fixes were tried, and rejected:
+
+- Leaving every key whose value differs from the export. That passed the test, but an import that should undo 100 overwrites restored none, and exited 1. Every such import would need `--restore-ended-data`, which also lifts the rest of the rule.
+- An entry for every trim and TTL, as beside a snapshot (K7). With those, 100,000 writes of `SET key 1 PX 60000` stored 8.8 MB of tables instead of 3.8 MB. An export has no expiry, so the entry of each such key would stay for `ledger_retention`, 400 days, instead of a minute.
+
+Other files name no batch of the cluster, so an absent key or member cannot be told from a new one.
 
 ## Cost
 

@@ -20,6 +20,7 @@ After any flush, each pass deletes the scripts that the source lacks, unless the
 The pass also records which scripts are current, and a promotion deletes the others (Z6).
 
 An upload that applies after both the last pass and the promotion still survives. Readers cannot ignore the names of other generations: a script that 0.3.0 loaded has none, and the generation is an ETag, which can differ between the buckets.
+Nor can the promotion wait for the upload, whose delay has no bound.
 
 ## Cost
 
