@@ -1,9 +1,9 @@
 # Without witnesses and store, a pipeline with long read-only scripts fails late
 
 - ID: 0.3/core3-2
-- State: open
+- State: fixed
 - Found by: an independent model tester of the core
-- Test: the expected failure `test_known_bug_unconfirmed_long_scripts_fail_in_time` in `tests/known_bugs/test_outages.py`
+- Test: `unconfirmed_long_scripts_and_the_reads_behind_them_fail_together` in `crates/tierkv-server/tests/server/read_only_scripts.rs`; `test_unconfirmed_long_scripts_fail_in_time` in `tests/known_bugs/test_outages.py`
 
 ## Symptom
 
@@ -12,11 +12,11 @@ Version 0.3.0 fails a pipeline of such scripts after 1.5 to 1.8 s, so this is a 
 
 ## Cause
 
-Inferred from the code: a script keeps its slot's turn (U6) while it waits for its confirmation. The next request then starts a wait of its own, which has no deadline from its arrival.
+A script kept its slot's turn (U6) while it waited for its confirmation. The next request then started a wait of its own, which has no deadline from its arrival.
 
 ## Fix
 
-None was tried. A script could end its turn before that wait, as a plain read behind it does.
+A script ends its turn once its reply is fixed and its watches are checked, as a plain read behind it does. The reply still waits for the confirmation.
 
 ## Cost
 

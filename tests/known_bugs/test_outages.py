@@ -3,8 +3,6 @@
 import signal
 import time
 
-import pytest
-
 from connection import Command, ErrorReply, list_errors
 from deployment import Deployment, check_promise
 
@@ -101,10 +99,7 @@ def test_forwarded_cold_scripts_and_reads_succeed(
     check_promise(not list_errors(replies), f"{len(list_errors(replies))} reads failed")
 
 
-@pytest.mark.known_bug("0.3/core3-2")
-def test_known_bug_unconfirmed_long_scripts_fail_in_time(
-    deployment: Deployment, has_trigger: bool
-) -> None:
+def test_unconfirmed_long_scripts_fail_in_time(deployment: Deployment, has_trigger: bool) -> None:
     connection = deployment.create_cluster(3, 3)
     [key] = deployment.list_tags([0])
     deployment.retry_commands([("SET", key, 1)])

@@ -118,6 +118,26 @@ async fn reads_between_cold_scripts_load_and_fail_with_them() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn unconfirmed_long_scripts_and_the_reads_behind_them_fail_together() {
+    for port in [Port::Cluster, Port::Proxy] {
+        let deployment = Deployment::default();
+        let [owner, witnesses @ ..] = deployment.start_nodes::<3>().await;
+        let (key, mut client) = (owner.find_owned_key(), owner.connect_to_port(port));
+        assert_eq!(client.call(&format!("SET {key} 1")).await, "+OK");
+        deployment.backend.set_faults([FaultRule::new(Fault::Timeout)]);
+        let addresses = witnesses.each_ref().map(|witness| witness.peer_address);
+        deployment.network.partition(&[owner.peer_address], &addresses);
+        sleep(Duration::from_secs(3)).await;
+        let script = format!("EVAL_RO for\ti=1,1e6\tdo\tend\treturn(1) 1 {key}");
+        let read = format!("GET {key}");
+        let (commands, start_time) = ([&*script, &*read].repeat(4), Instant::now());
+        let replies = client.run_pipeline(&commands).await;
+        assert!(replies.iter().all(|reply| reply.starts_with("-UNAVAILABLE")), "{replies:?}");
+        assert!(start_time.elapsed() < Duration::from_secs(2), "{:?}", start_time.elapsed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn large_replies_do_not_wait_in_the_client_buffers_behind_a_cold_script() {
     let node = start_cold_node(Fault::Latency(Duration::from_millis(300))).await;
     let mut client = node.connect();

@@ -218,8 +218,10 @@ impl ScriptOperation {
                 return Ok(check_reply);
             }
         }
-        let Self { worker, guard, deadlines, .. } = &self;
-        finish_confirmation(worker, guard, confirmation, required_clock_ms, *deadlines).await?;
+        // The reply is fixed, so the later requests of the slot wait for their confirmations beside this one.
+        drop(self.order);
+        let Self { worker, guard, deadlines, .. } = self;
+        finish_confirmation(&worker, &guard, confirmation, required_clock_ms, deadlines).await?;
         Ok(reply)
     }
 
