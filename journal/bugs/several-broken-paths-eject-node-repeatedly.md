@@ -1,9 +1,9 @@
 # Three broken paths to one of eight nodes eject it repeatedly
 
 - ID: 0.3/relay-check-4
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: none yet
+- Test: `three_broken_paths_of_seven_make_a_node_unreachable_at_most_once` in `crates/tierkv-server/tests/server/peer_links.rs`
 
 ## Symptom
 
@@ -11,8 +11,14 @@ Three of seven peers could not open connections to one node. Its reachability ch
 
 ## Cause
 
-By reading, each vote on a node's reachability samples five peers, so its result varies while about half of them fail. No run without the fault was made.
+Each vote on a node's reachability sampled five peers anew, so its result varied while about half of them failed. In the test, it changed 10 times.
 
 ## Fix
 
-None has been tried.
+The five voters that found a node unreachable also decide on its return, while all of them are live. The condition for an ejection is unchanged.
+
+A majority of more voters was rejected. It would keep a node whose paths to a third of its peers lose data, and [those are not relayed](broken-peer-path-fails-commands.md).
+
+## Cost
+
+The node owns nothing until fewer than three of those voters fail, although relays might serve them. Meanwhile it counts toward the limit on ejected nodes.

@@ -101,6 +101,27 @@ async fn third_node_relays_the_commands_of_a_broken_path() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn three_broken_paths_of_seven_make_a_node_unreachable_at_most_once() {
+    let deployment = Deployment { namespace_count: 16, ..Deployment::default() };
+    let [owner, peers @ ..] = deployment.start_nodes::<8>().await;
+    for peer in &peers[..3] {
+        deployment.network.block_connections(peer.peer_address, owner.peer_address);
+    }
+    let is_unreachable = || owner.cluster.get_statistics().is_unreachable_for_peers;
+    let mut states = vec![false];
+    let writes = Vec::from_iter((0..40).map(|index| format!("SET {index} 1")));
+    for index in 0..150 {
+        peers[index % 3].connect_to_port(Port::Proxy).run_pipeline(&writes).await;
+        sleep(Duration::from_millis(500)).await;
+        states.push(is_unreachable());
+    }
+    states.dedup();
+    assert!(states.len() <= 2, "the reachability changed {} times", states.len() - 1);
+    deployment.network.heal();
+    wait_until(|| !is_unreachable() && count_namespaces(&owner) > 0).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn end_of_a_fault_of_all_connections_ejects_no_node() {
     for duration_ms in (500..2500).step_by(100) {
         let deployment = Deployment::default();
