@@ -15,9 +15,9 @@ A node's first registration replaces a missing object. That may have been delete
 
 ## Fix
 
-Two were examined, and neither was built.
+Two were examined, and neither was kept.
 
-- Exempt a registration without [the mark of a rebuilt one](repair-runs-beside-omitted-owner.md). That trades this refusal for a stale read: a deleted object that no peer has replaced yet leaves no mark.
+- Exempt a registration without [the mark of a rebuilt one](repair-runs-beside-omitted-owner.md). Built, it ended this refusal, but a forgotten process then returned a deleted key: a deleted object that no peer has replaced yet leaves no mark. `forget_refuses_after_a_deleted_registration_while_a_head_is_unreadable` tests that case.
 - Read every head before a first registration, and record the result. That is safe, but costs three GETs for each namespace and new node, or 120,000 when 40 nodes start with 1,024 namespaces.
 
 ## Cost

@@ -20,3 +20,5 @@ The status now applies the quorum of Q5 to the nodes outside the owner's zone. `
 Placement is unchanged. A replica is on the node that takes the namespace over, so ranking zone and witnesses above load raises that node's load after every single failure.
 With zones of 4, 3 and 2 nodes and 480 namespaces, an owner in the large zone has three such nodes. Each would serve 71 namespaces instead of 60, above the 68 that placement guarantees.
 With 9 nodes and 48 namespaces, loads would differ by two of six. All nodes must also compute the same targets, so the change needs a feature of `tierkv upgrade`.
+
+A variant that gives each namespace to its standby, whatever that node's load, was built. The test of nine nodes then passed in 3 of 3 runs. It was not kept, because it has no bound on the load.

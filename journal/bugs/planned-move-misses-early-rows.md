@@ -12,8 +12,12 @@ That happens for 2 to 7 of 12 seeds, also without the further swap. With the wri
 
 ## Cause
 
-Not found. The owner's statistics of a failing and a passing run differ by less than a quarter, and the successor finishes its warm-up in both. So the owner's heat summary probably lacks those rows.
+The move loads all that the owner's SSD holds, but that SSD has lost those rows. An eviction copies the levels of a cache file, and then rewrites it without the unused rows. A row whose first read falls into that rewrite is a hit, and is dropped all the same.
+In one run, 11 rows were first read during a rewrite, and a second pass on the owner fetched 11 from the store. After such a pass, the successor missed no row in 12 of 12 runs.
 
 ## Fix
 
-None yet. The original test now writes a second later, and the expected failure keeps its timing.
+One was built and not kept: the rewrite looks up each row's current level. The first six seeds then passed and the seventh failed, because a row can still be read between its omission and the replacement of the file.
+A complete fix would insert such a row again, on the path of every read. The bug costs one GET for a row that was read once.
+
+The original test now writes a second later, and the expected failure keeps its timing.

@@ -27,6 +27,8 @@ Two attempts to remove requests failed, and neither was kept:
 | The head is read with two concurrent requests, instead of three in sequence | 10 | H2 |
 | Also no check for a later head after the activation | 2 | M4 |
 
+A longer hold alone does not suffice either. In a later run, 15 writes failed with the hold of 2.8 s, 12 with the whole `write_timeout`, and still 4 with 4 s.
+
 ## Cost
 
 None.

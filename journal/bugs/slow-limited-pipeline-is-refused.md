@@ -3,7 +3,7 @@
 - ID: 0.3/third-check-1
 - State: open
 - Found by: an independent model tester
-- Test: none yet
+- Test: the expected failure `known_bug_slow_limited_pipeline_succeeds_beside_another_writer` in `crates/tierkv-server/tests/server/rate_limits.rs`
 
 ## Symptom
 
@@ -15,4 +15,6 @@ A healthy pipeline that `WAIT` or `SCAN` slowed had waited briefly for its rate 
 
 ## Fix
 
-None has been tried. The change stays, because the same refusal kept 10 of 10 deletes that were undone without it.
+One was built and not kept: only a wait of over 1 s, or one with a debt, makes input overdue. The healthy pipeline then had no error. But a write that had waited for over 5 s undid a later delete, as `write_of_a_slow_limited_pipeline_undoes_no_later_delete` shows.
+
+The two pipelines send the same packets, because a client such as GLIDE times out without a close. So the refusal stays. On real processes, it kept 10 of 10 deletes that were undone without it.

@@ -28,7 +28,8 @@ Two changes were tried, with two or three tests at a time on four cores:
 | The windows of a thread and of a connection are a sixteenth as large | 2 of 4 |
 | Both | 3 of 4 |
 
-Neither was kept. With small windows, over 99% of the writes failed in the remaining runs, and [half of the thread's window](../overload.md) already delayed writes on a healthy node. Windows that shrink only while CPU time is scarce were not tried.
+Neither was kept. With small windows, over 99% of the writes failed in the remaining runs, and [half of the thread's window](../overload.md) already delayed writes on a healthy node.
+Windows that shrink only while the thread is over 60 ms late made the simulated test worse: 81% to 82% of its writes failed instead of 33%, whether they shrank by a factor of 4, 16 or 64.
 A longer deadline would weaken the rule against [abandoned writes](../../docs/reference/guarantees.md#abandoned-writes).
 
 ## Cost

@@ -284,6 +284,19 @@ async fn forget_refuses_while_a_head_is_unreadable() {
     .await;
 }
 
+/// The replacement's registration equals that of a new node, so only the heads show the running process.
+#[tokio::test(start_paused = true)]
+async fn forget_refuses_after_a_deleted_registration_while_a_head_is_unreadable() {
+    let (cluster, _) = start_with_short_limit(1).await;
+    isolate_nodes(&cluster, 1);
+    assert!(cluster.backend.remove_object("nodes/node0"));
+    replace_machines(&cluster, 1).await;
+    cluster.shut_down_node(0).await;
+    cluster.backend.set_faults([FaultRule::new(Fault::NotFound).with_key("/manifest/")]);
+    let result = cluster.forget_with_policy(0, WAIT).await;
+    assert!(matches!(result, Err(ClusterError::UnprovenExit { .. })), "{result:?}");
+}
+
 /// Returns a stopped node whose manifests are lost. With `has_omitted_process`, its former machine still runs.
 async fn stop_beside_lost_heads(has_omitted_process: bool) -> TestCluster {
     let (cluster, _) = start_with_short_limit(1).await;

@@ -8,7 +8,7 @@ use tierkv_server::Port;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::access_rules::{connect_as, load_users};
-use crate::harness::{Deployment, Node, wait_until};
+use crate::harness::{Deployment, Node, STORE_LATENCY, wait_until};
 
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(5);
 const DEBT_LIMIT: usize = 32 * 1024;
@@ -426,4 +426,56 @@ async fn input_that_waits_for_the_rate_limit_does_not_slow_its_connection() {
     let start_time = Instant::now();
     assert!(client.run_pipeline(&writes).await.iter().all(|reply| reply == "+OK"));
     assert!(start_time.elapsed() < Duration::from_secs(71), "{:?}", start_time.elapsed());
+}
+
+/// Sends a pipeline that waits 100 ms for the rate limit, and then about 8 s for commits. Returns its replies.
+async fn run_slow_pipeline(node: &Node, user: &str, last_write: &str) -> Vec<String> {
+    let mut client = connect_as(node, Port::Proxy, user).await;
+    let step_count = (8000 / STORE_LATENCY.as_millis()) as usize;
+    let commands =
+        [vec!["GET k"; 1100], ["SET k 1", "WAIT 1 0"].repeat(step_count), vec![last_write]];
+    client.run_pipeline(&commands.concat()).await
+}
+
+/// Like GLIDE, the client keeps its connection after its call has timed out.
+#[tokio::test(start_paused = true)]
+async fn write_of_a_slow_limited_pipeline_undoes_no_later_delete() {
+    let [node] = create_deployment().start_nodes().await;
+    let mut other = connect_as(&node, Port::Proxy, "free").await;
+    let delete_later = async {
+        sleep(CLIENT_TIMEOUT).await;
+        other.call("DEL klast").await
+    };
+    tokio::join!(biased; run_slow_pipeline(&node, "fast", "SET klast 1"), delete_later);
+    assert_eq!(other.call("GET klast").await, "$null");
+}
+
+/// Returns the first error of a healthy, slow pipeline of `user` beside another writer of its key.
+async fn find_error_of_contended_pipeline(user: &str) -> Option<String> {
+    let [node] = create_deployment().start_nodes().await;
+    let mut other = connect_as(&node, Port::Proxy, "free").await;
+    let write_continuously = async {
+        loop {
+            other.call("SET k 2").await;
+            sleep(Duration::from_millis(200)).await;
+        }
+    };
+    let replies = tokio::select! {
+        biased;
+        replies = run_slow_pipeline(&node, user, "SET k 1") => replies,
+        replies = write_continuously => replies,
+    };
+    replies.into_iter().find(|reply| reply.starts_with('-'))
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_pipeline_without_a_limit_succeeds_beside_another_writer() {
+    assert_eq!(find_error_of_contended_pipeline("free").await, None);
+}
+
+/// Known issue: journal/bugs/slow-limited-pipeline-is-refused.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "-UNAVAILABLE")]
+async fn known_bug_slow_limited_pipeline_succeeds_beside_another_writer() {
+    assert_eq!(find_error_of_contended_pipeline("fast").await, None);
 }
