@@ -87,6 +87,24 @@ def test_known_bug_import_restores_no_expired_value_of_a_key_that_was_written_ag
     check_promise(value != "expired", "the import restored an expired value")
 
 
+def test_import_keeps_the_ttl_of_a_key_whose_exported_members_were_all_written_again(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    deployment.create_cluster()
+    keys = ["hash", "set", "sorted"]
+    writes = [("HSET", "hash", "a", 1), ("SADD", "set", "a"), ("ZADD", "sorted", 1, "a")]
+    deployment.retry_commands(writes)
+    deployment.run_store_tool("export", "--output", "export")
+    if has_trigger:
+        deployment.retry_commands(
+            [("HDEL", "hash", "a"), ("SREM", "set", "a"), ("ZREM", "sorted", "a"), *writes]
+        )
+    deployment.retry_commands([("EXPIRE", key, 3600) for key in keys])
+    deployment.run_tool("import", "export", deployment.address_flag)
+    ttls = deployment.retry_commands([("TTL", key) for key in keys])
+    check_promise(all(ttl > 0 for ttl in ttls), f"the TTLs after the import are {ttls}")
+
+
 @pytest.mark.parametrize(
     "header",
     [

@@ -24,15 +24,19 @@ impl ExportedRow<'_> {
         let get_end_ms = |expiry_ms: Option<u64>| expiry_ms.unwrap_or(u64::MAX);
         let mut elements =
             self.elements.iter().filter(|each| get_end_ms(each.expiry_ms) > now_ms).peekable();
-        let is_empty = self.kind != RecordKind::String && elements.peek().is_none();
-        if is_empty || get_end_ms(self.expiry_ms) <= now_ms {
+        if get_end_ms(self.expiry_ms) <= now_ms {
             return Ok(false);
         }
-        let is_lasting = |record: &RecordRef<'_>| {
-            record.get_kind().is_value()
-                && get_end_ms(record.get_expiry_ms()) >= get_end_ms(self.expiry_ms)
+        let is_live = |record: &RecordRef<'_>| {
+            record.get_kind().is_value() && get_end_ms(record.get_expiry_ms()) > now_ms
         };
-        let Some(current) = current.filter(is_lasting) else { return Ok(true) };
+        let Some(current) = current.filter(is_live) else {
+            return Ok(self.kind == RecordKind::String || elements.peek().is_some());
+        };
+        // Even a row without elements gives its TTL to the dropped ones that were written again.
+        if get_end_ms(current.get_expiry_ms()) < get_end_ms(self.expiry_ms) {
+            return Ok(true);
+        }
         if current.get_kind() != self.kind {
             return Ok(false);
         }
