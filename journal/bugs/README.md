@@ -4,14 +4,11 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 
 | State | ID | Bug |
 |---|---|---|
-| open | 0.3/core3-2 | [Without witnesses and store, a pipeline with long read-only scripts fails late](unconfirmed-long-scripts-fail-late.md) |
 | open | 0.3/guard-check-3 | [Beside a lost manifest, `node forget` needs `--exited` even after a clean stop](forget-refuses-beside-lost-manifest.md) |
 | open | 0.3/N23 | [Long pipelines took a node to 1.5 times `client_buffer_limit`](pipelines-exceed-client-buffers.md) |
 | open | 0.3/N3 | [An undeclared client loses its `WATCH` in a reconnect that no running node has seen](unseen-reconnect-loses-watch.md) |
 | open | 0.3/N5 | [A declared client's committed transaction can end with `NOWATCH`](resent-exec-gets-nowatch.md) |
 | open | 0.3/N54 | [A long pipeline of reads fails if each load takes 600 ms](slow-loads-fail-long-pipeline.md) |
-| open | 0.3/operator-7 | [A key that is erased in format 1 takes writes after `tierkv upgrade`](erasure-in-format-1-gets-no-block.md) |
-| open | 0.3/relay-check-4 | [Three broken paths to one of eight nodes eject it repeatedly](several-broken-paths-eject-node-repeatedly.md) |
 | open | 0.3/slow-backlog | [A slow backlog that is contended for long gets errors](slow-contended-backlog-exhausts-buffers.md) |
 | open | 0.3/third-check-1 | [After one wait for the rate limit, a slow pipeline can get `UNAVAILABLE`](slow-limited-pipeline-is-refused.md) |
 | open | 0.3/warm-up-1 | [A planned move can miss hot rows that were written at the very start of an epoch](planned-move-misses-early-rows.md) |
@@ -124,6 +121,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | 0.3/clients3-3 | [Backfills of different keys hold each other, and fail](disjoint-backfills-hold-each-other.md) |
 | fixed | 0.3/clients3-7 | [The example of a watched transaction took the refusal of a repeat as final](watch-example-takes-refused-repeat-as-final.md) |
 | fixed | 0.3/clients3-8 | [A rate limit failed Python writers instead of slowing them](rate-limit-fails-python-writers.md) |
+| fixed | 0.3/clients3-9 | [A resumed TLS session accepted an expired client certificate](resumed-tls-session-outlasts-certificate.md) |
 | fixed | 0.3/cluster-10 | [In a clock dispute, `TTL` stood still in scripts, transactions and pipelines](ttl-stands-still-in-dispute.md) |
 | fixed | 0.3/cluster-11, 0.3/cluster-12 | [Dead entry-only nodes prevented or delayed a failover](dead-entry-nodes-prevent-failover.md) |
 | fixed | 0.3/cluster-13, 0.3/cluster-14 | [No failover happened if most storage nodes lost the store](majority-without-store-never-fails-over.md) |
@@ -158,6 +156,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | 0.3/core2-4 | [On a slow peer link, the reply to a forwarded write had no time limit](slow-link-delays-forwarded-write.md) |
 | fixed | 0.3/core2-5 | [A paused `node forget` forgot a later process, which then returned a deleted key](paused-forget-replaces-later-registration.md) |
 | fixed | 0.3/core2-6 | [A jump of the monotonic clock, or a wrong 404, completed a receipt before a late upload](monotonic-jump-completes-receipt.md) |
+| fixed | 0.3/core3-2 | [Without witnesses and store, a pipeline with long read-only scripts fails late](unconfirmed-long-scripts-fail-late.md) |
 | fixed | 0.3/debt-limit | [A write beyond the rate limit's debt can undo a later write](write-beyond-debt-limit-undoes-later-write.md) |
 | fixed | 0.3/failover-check-3, 0.3/relay-check-2 | [The graceful stop of a relay made the writes of two other nodes indeterminate](stop-of-relay-fails-writes.md) |
 | fixed | 0.3/final-check-1 | [On a busy node, a write that waited for the rate limit replaces a later write](rate-limited-write-replaces-later-write.md) |
@@ -210,6 +209,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | 0.3/operator-4 | [`upgrade` beside damage stopped blind writes](upgrade-beside-damage-stops-writes.md) |
 | fixed | 0.3/operator-5 | [`repair` dropped a write whose log was intact, and `verify` named the wrong object](repair-drops-restored-source-log.md) |
 | fixed | 0.3/operator-6 | [A node of 0.2.0 that started during `tierkv upgrade` joined, and blocked failovers](old-node-joins-during-upgrade.md) |
+| fixed | 0.3/operator-7 | [A key that is erased in format 1 takes writes after `tierkv upgrade`](erasure-in-format-1-gets-no-block.md) |
 | fixed | 0.3/operator-8 | [`node forget --former-caches` succeeded before the replacement had registered](former-caches-forgotten-too-early.md) |
 | fixed | 0.3/operator-9 | [`repair --accept-rollback` named no time](accepted-rollback-names-no-time.md) |
 | fixed | 0.3/outside-2, 0.3/core-check-1 | [The retry of a deleting script was acknowledged although the backup lacked the delete](retried-script-delete-skips-journal.md) |
@@ -218,6 +218,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | 0.3/outside-6 | [An import stored a key with invisible padding, where `ERASE` missed it](import-stores-padded-key.md) |
 | fixed | 0.3/outside-7 | [A restore put back a popped element after the push of an equal one](restore-returns-popped-element.md) |
 | fixed | 0.3/outside-8 | [`migrate` failed without a cause if its URL had `protocol=3`](migration-fails-with-resp3-url.md) |
+| fixed | 0.3/relay-check-4 | [Three broken paths to one of eight nodes eject it repeatedly](several-broken-paths-eject-node-repeatedly.md) |
 | fixed | 0.3/replicas-1 | [Hedged reads took a replica to five times its `memory_limit`](hedged-replies-exceed-memory.md) |
 | fixed | 0.3/replicas-3 | [One pause during an outage discarded replicas until the outage ended](pause-in-outage-discards-replicas.md) |
 | fixed | 0.3/request-path-3 | [Forwarded writes take their owner over `client_buffer_limit`](forwarded-writes-exceed-client-buffers.md) |
@@ -267,6 +268,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | 0.3/tools3-1, 0.3/tools3-3 | [After a rollback, a promotion mixed the rows of two histories](promotion-applies-other-history.md) |
 | fixed | 0.3/tools3-2, 0.3/tools3-6, 0.3/import-check-1, 0.3/import-check-2, 0.3/import-check-3, 0.3/mixed-check-1 | [A repeated `tierkv erase` skipped keys that had been written again](repeated-case-skips-rewritten-key.md) |
 | fixed | 0.3/tools3-5 | [`repair` ran beside a cut-off owner, which then returned a deleted key](repair-runs-beside-omitted-owner.md) |
+| fixed | 0.3/tools4-1 | [The import of an own export removed the TTL of members that were written again](import-removes-ttl-of-rewritten-members.md) |
 | fixed | 0.3/upgrade-check-1 | [A promotion loses the ledger floor of a migration that started on 0.3.0 nodes](promotion-loses-floor-of-older-migration.md) |
 | fixed | 0.3/upgrade-check-3 | [A refusal of `upgrade` omits that its remedy needs all nodes stopped](upgrade-refusal-omits-downtime.md) |
 | fixed | 0.3/values-1 | [A long key that was deleted and created again was `CORRUPT` after a crash, and in a backup](edit-of-tombstone.md) |
