@@ -30,4 +30,5 @@ A proof without a clock was examined and dropped. A3 refuses the lost write behi
 Eight bytes and one clock reading for each forwarded write.
 
 The order of such a write now rests on the boot clock, as `node forget` does. If a hypervisor hides a suspension, the write can start after a later one, in the moment before the resumed owner learns that it was declared failed. The close did not prevent that either; it only made no statement.
+So can a jump of the entry node's clocks. Both are [partly fixed](clock-fault-reorders-indeterminate-write.md).
 An owner of 0.3.0 knows no expiry, so a lost write to it still closes the connection. The first version answered there too, and an independent model tester made a `SET` follow a `DEL` on such an owner with a longer `write_timeout` (0.3/forward-check-1). No test of the project runs that release's nodes.

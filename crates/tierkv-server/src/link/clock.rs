@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tierkv_runtime::instrument::is_bug_planted;
 use tokio::time::Instant;
 
 /// The rates of two monotonic clocks are assumed to differ by at most one over this.
@@ -60,6 +61,9 @@ impl OffsetEstimator {
 
     /// A heartbeat has no `send_ns`. A sample overrides earlier bounds that contradict it.
     pub fn record_sample(&mut self, send_ns: Option<i64>, remote_ns: i64, now_ns: i64) {
+        // Simulated nodes share one monotonic clock, so only this gives them a stale offset.
+        let error_ns = if is_bug_planted("clock_offset_too_high") { 5_000_000_000 } else { 0 };
+        let remote_ns = remote_ns.saturating_add(error_ns);
         let (known, min_ns) = (self.get_offset(now_ns), remote_ns.saturating_sub(now_ns));
         let max_ns =
             send_ns.map_or(known.max_ns.max(min_ns), |send_ns| remote_ns.saturating_sub(send_ns));

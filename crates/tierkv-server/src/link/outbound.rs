@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use slab::Slab;
 use tierkv_cluster::LinkPeer;
 use tierkv_format::Feature;
+use tierkv_runtime::Env;
 use tokio::time::Instant;
 
 use super::clock::{OffsetEstimator, read_clock};
@@ -16,7 +17,7 @@ use super::driver::LinkWaker;
 use super::framing::{FrameQueue, RequestTrailer, ResponseTrailer};
 use super::handshake::CONNECT_TIMEOUT;
 use super::{LinkError, LinkEvent, LinkVersion, ResponseSink};
-use crate::connection::{OwnerPolls, SilenceDetector, WitnessCache};
+use crate::connection::{BootClockLead, OwnerPolls, SilenceDetector, WitnessCache};
 use crate::worker::Worker;
 
 /// Caps the estimate of the round-trip time, which grows while a link is idle.
@@ -86,6 +87,7 @@ pub(crate) struct Link {
     pub(super) creation_time: Instant,
     pub(super) waker: Arc<LinkWaker>,
     clock_origin: Instant,
+    boot_clock_lead: BootClockLead,
     is_replaced: AtomicBool,
     state: Mutex<OutboundState>,
 }
@@ -111,6 +113,7 @@ impl Link {
             creation_time,
             waker,
             clock_origin: worker.server.start_time,
+            boot_clock_lead: BootClockLead::measure(&worker.server.env),
             is_replaced: AtomicBool::new(false),
             state: Mutex::new(OutboundState {
                 phase: Phase::Connecting { deadline, frames: Vec::new() },
@@ -196,6 +199,11 @@ impl Link {
             state.output.clear();
         });
         self.waker.schedule_poll();
+    }
+
+    /// Returns whether a write whose reply deadline has passed on the monotonic clock has expired (F6).
+    pub fn is_expiry_certain(&self, env: &Env) -> bool {
+        self.has_write_expiry && !self.boot_clock_lead.has_monotonic_jump(env)
     }
 
     pub fn is_closed(&self) -> bool {

@@ -1,7 +1,7 @@
 //! A forwarded write gets a reply by its deadline, and cannot start after that (F6).
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -100,10 +100,17 @@ async fn owner_with_a_longer_write_timeout_starts_no_write_after_its_reply() {
     }
 }
 
-/// A machine whose boot clock leads its other clocks by `suspension_ms`.
+/// A machine whose boot clock leads its other clocks by `lead_ms`.
 struct Machine {
     env: Env,
-    suspension_ms: AtomicU64,
+    lead_ms: AtomicI64,
+}
+
+fn install_machine(deployment: &mut Deployment, index: usize) -> Arc<Machine> {
+    let machine = Arc::new(Machine { env: Env::for_test(index as u64), lead_ms: 0.into() });
+    let random = Arc::new(SeededRandom::new(index as u64));
+    deployment.node_envs[index] = Env::new(machine.clone(), random, machine.clone());
+    machine
 }
 
 impl Clock for Machine {
@@ -112,8 +119,9 @@ impl Clock for Machine {
     }
 
     fn get_boot_instant(&self) -> tokio::time::Instant {
-        self.env.get_boot_instant()
-            + Duration::from_millis(self.suspension_ms.load(Ordering::Relaxed))
+        let (time, lead_ms) = (self.env.get_boot_instant(), self.lead_ms.load(Ordering::Relaxed));
+        let distance = Duration::from_millis(lead_ms.unsigned_abs());
+        if lead_ms < 0 { time - distance } else { time + distance }
     }
 }
 
@@ -126,15 +134,13 @@ impl Executor for Machine {
 #[tokio::test(start_paused = true)]
 async fn suspension_of_an_owner_counts_for_the_expiry_of_a_write() {
     let mut deployment = Deployment::default();
-    let machine = Arc::new(Machine { env: Env::for_test(1), suspension_ms: 0.into() });
-    deployment.node_envs[1] =
-        Env::new(machine.clone(), Arc::new(SeededRandom::new(1)), machine.clone());
+    let machine = install_machine(&mut deployment, 1);
     let [entry, owner, _other] = start_distant_nodes(&deployment, 1).await;
     let (key, mut client) = create_counter(&entry, &owner).await;
     deployment.network.block_streams(entry.peer_address, owner.peer_address);
     client.send(&[format!("INCR {key}")]).await;
     sleep(Duration::from_millis(5)).await;
-    machine.suspension_ms.store(5000, Ordering::Relaxed);
+    machine.lead_ms.store(5000, Ordering::Relaxed);
     deployment.network.heal();
     let reply = client.receive().await;
     assert!(reply.starts_with('-'), "{reply}");
@@ -142,4 +148,106 @@ async fn suspension_of_an_owner_counts_for_the_expiry_of_a_write() {
     // The next link counts from the new lead of the boot clock.
     let reply = entry.connect_to_port(Port::Proxy).call(&format!("INCRBY {key} 10")).await;
     assert_eq!(reply, ":10");
+}
+
+/// Delays an `INCR`, and sets the boot clocks of the nodes at `indexes` back by 5 s. Returns the reply,
+/// and the counter after a later `INCRBY 10`. The owner's monotonic clock is irrelevant, because of its
+/// long `write_timeout`.
+async fn delay_increment_with_slow_boot_clocks(indexes: &[usize]) -> (String, String) {
+    let mut deployment = Deployment::default();
+    let machines = [0, 1].map(|index| install_machine(&mut deployment, index));
+    let [entry, owner] = start_nodes_with_unequal_timeouts(&mut deployment, SHORT_TIMEOUT).await;
+    let (key, mut client) = create_counter(&entry, &owner).await;
+    deployment.network.block_connections(entry.peer_address, owner.peer_address);
+    client.send(&[format!("INCR {key}")]).await;
+    sleep(Duration::from_millis(5)).await;
+    indexes.iter().for_each(|index| machines[*index].lead_ms.store(-5000, Ordering::Relaxed));
+    let reply = timeout(CLIENT_TIMEOUT, client.receive()).await.expect("the reply took over 5 s");
+    let mut direct_client = owner.connect();
+    assert_eq!(direct_client.call(&format!("INCRBY {key} 10")).await, ":10");
+    deployment.network.heal();
+    sleep(CLIENT_TIMEOUT).await;
+    (reply, direct_client.call(&format!("GET {key}")).await)
+}
+
+/// Only the entry node's monotonic clock has advanced, so the write has not expired.
+#[tokio::test(start_paused = true)]
+async fn entry_node_whose_monotonic_clock_jumps_disconnects_instead_of_answering() {
+    for (bug, expected) in
+        [(None, crate::client::CLOSED), (Some("monotonic_jump_expires_write"), "-INDETERMINATE")]
+    {
+        plant_bug(bug);
+        let (reply, counter) = delay_increment_with_slow_boot_clocks(&[0, 1]).await;
+        assert!(reply.starts_with(expected), "{bug:?}: {reply}");
+        assert_eq!(counter, "$11");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn entry_node_whose_monotonic_clock_jumps_waits_for_the_response_on_a_live_link() {
+    for (bug, expected) in [(None, ":1"), (Some("monotonic_jump_expires_write"), "-INDETERMINATE")]
+    {
+        plant_bug(bug);
+        let mut deployment = Deployment::default();
+        let machine = install_machine(&mut deployment, 0);
+        let [entry, owner] =
+            start_nodes_with_unequal_timeouts(&mut deployment, SHORT_TIMEOUT).await;
+        let (key, mut client) = create_counter(&entry, &owner).await;
+        deployment.backend.set_faults([FaultRule::new(Fault::Unavailable)]);
+        client.send(&[format!("INCR {key}")]).await;
+        machine.lead_ms.store(-5000, Ordering::Relaxed);
+        sleep(2 * SHORT_TIMEOUT).await;
+        deployment.backend.set_faults([]);
+        let reply = client.receive().await;
+        assert!(reply.starts_with(expected), "{bug:?}: {reply}");
+    }
+}
+
+/// Known issue: journal/bugs/clock-fault-reorders-indeterminate-write.md. The owner's boot clock misses a
+/// suspension. Equivalently, all clocks of the entry node jump forward.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the write applied after a later one")]
+async fn known_bug_write_expires_in_a_hidden_suspension_of_its_owner() {
+    let (reply, counter) = delay_increment_with_slow_boot_clocks(&[1]).await;
+    assert!(
+        !reply.starts_with("-INDETERMINATE") || counter == "$10",
+        "the write applied after a later one"
+    );
+}
+
+/// Returns a key and a connection whose link has the clock offset from before a hidden suspension of 5 s.
+async fn create_counter_with_stale_offset(entry: &Node, owner: &Node) -> (String, Client) {
+    let (key, mut client) = create_counter(entry, owner).await;
+    plant_bug(Some("clock_offset_too_high"));
+    assert_eq!(client.call(&format!("GET {key}")).await, "$0");
+    plant_bug(None);
+    (key, client)
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_whose_arrival_is_in_the_future_does_not_follow_a_delete() {
+    for (bug, expected) in [(None, ":0"), (Some("future_arrival_accepted"), ":1")] {
+        let mut deployment = Deployment::default();
+        let [entry, owner] =
+            start_nodes_with_unequal_timeouts(&mut deployment, SHORT_TIMEOUT).await;
+        let (key, mut client) = create_counter_with_stale_offset(&entry, &owner).await;
+        plant_bug(bug);
+        deployment.network.block_connections(entry.peer_address, owner.peer_address);
+        client.send(&[format!("SET {key} 1")]).await;
+        expect_indeterminate(&mut client).await;
+        let mut direct_client = owner.connect();
+        assert_eq!(direct_client.call(&format!("DEL {key}")).await, ":1");
+        deployment.network.heal();
+        sleep(CLIENT_TIMEOUT).await;
+        assert_eq!(direct_client.call(&format!("EXISTS {key}")).await, expected, "{bug:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_whose_arrival_is_in_the_future_are_repeated_in_order() {
+    let mut deployment = Deployment::default();
+    let [entry, owner] = start_nodes_with_unequal_timeouts(&mut deployment, SHORT_TIMEOUT).await;
+    let (key, mut client) = create_counter_with_stale_offset(&entry, &owner).await;
+    let commands = ["INCR", "GET", "INCR", "GET"].map(|name| format!("{name} {key}"));
+    assert_eq!(client.run_pipeline(&commands).await, [":1", "$1", ":2", "$2"]);
 }

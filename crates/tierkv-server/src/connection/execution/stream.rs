@@ -18,6 +18,7 @@ use tokio::task::coop::unconstrained;
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use super::outcomes::StartedCommand;
+use super::write_expiry::get_max_arrival_ns;
 use super::{Origin, Responder, StreamWaker, WokenStreams};
 use crate::connection::arrivals::Arrival;
 use crate::connection::backlog::Backlog;
@@ -89,6 +90,7 @@ struct StepContext<'a> {
     prefetcher: CpuPrefetcher<'a>,
     limits: Limits,
     is_link_open: bool,
+    max_arrival_ns: i64,
     allows_overdraft: bool,
 }
 
@@ -249,6 +251,7 @@ impl Stream {
             prefetcher: CpuPrefetcher { server, cache_guard: &cache_guard, routes },
             limits: select_limits(server, reserved_bytes),
             is_link_open: *fence,
+            max_arrival_ns: get_max_arrival_ns(server.start_time, receive_time, clock_offset),
             allows_overdraft: header.allows_overdraft,
         };
         let Session { replies, router, reply_gate, .. } = &mut self.session;
@@ -356,6 +359,11 @@ impl Stream {
         let server = context.prefetcher.server;
         if let Some(refusal) = self.find_refusal(command, context.is_link_open) {
             return Poll::Ready(Some(refusal));
+        } else if command.write.is_some_and(|write| write.arrival.time_ns > context.max_arrival_ns)
+            && !is_bug_planted("future_arrival_accepted")
+        {
+            // The response corrects the entry node's clock offset.
+            return Poll::Ready(Some(Refusal::Retry));
         } else if credit_bytes == 0 && command.access.needs_credit() {
             // The entry node learns the size of a write's reply only after its commit.
             let reply_bytes =

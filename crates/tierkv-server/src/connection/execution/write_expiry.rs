@@ -9,12 +9,25 @@ use tierkv_runtime::Env;
 use tierkv_runtime::instrument::is_bug_planted;
 use tokio::time::Instant;
 
-use crate::link::{ForwardedCommand, decode_time, encode_time};
+use crate::link::{ClockOffset, ForwardedCommand, decode_time, encode_time};
 
 /// A longer suspension ends a link, because it shortens the time of all its later writes.
 const MAX_SUSPENSION: Duration = Duration::from_millis(100);
+/// A larger jump of a monotonic clock, or error of a link's clock offset, invalidates the expiry.
+const MAX_CLOCK_ERROR_NS: i64 = 10_000_000;
 
-/// The lead of the boot clock over the monotonic clock when a link was accepted.
+/// Returns the latest plausible arrival, on the entry node's clock, of a write that was received at
+/// `receive_time`. A later one proves that `offset` is stale, so the write would expire too late.
+#[inline]
+pub(super) fn get_max_arrival_ns(
+    origin: Instant,
+    receive_time: Instant,
+    offset: ClockOffset,
+) -> i64 {
+    (encode_time(origin, receive_time) + MAX_CLOCK_ERROR_NS).saturating_sub(offset.min_ns)
+}
+
+/// The lead of the boot clock over the monotonic clock when a link was created.
 #[derive(Clone, Copy)]
 pub(crate) struct BootClockLead {
     lead_ns: i64,
@@ -32,6 +45,14 @@ impl BootClockLead {
             true => Err(io::Error::other("the machine was suspended")),
             false => Ok(()),
         }
+    }
+
+    /// Returns whether the monotonic clock has gained on the boot clock. A preemption between the two
+    /// readings, here or in [`Self::measure`], cannot cause that result.
+    pub fn has_monotonic_jump(self, env: &Env) -> bool {
+        let now = Instant::now();
+        self.lead_ns - encode_time(now, env.get_boot_instant()) > MAX_CLOCK_ERROR_NS
+            && !is_bug_planted("monotonic_jump_expires_write")
     }
 
     /// Returns the expiry of a write that arrived at `arrival_time` on the monotonic clock. Returns `None`

@@ -53,7 +53,7 @@ impl Forwarder {
     ) -> (bool, Option<Instant>) {
         let mut has_failed = false;
         loop {
-            let write = self.find_leading_write(state);
+            let write = self.find_leading_write(state, now);
             let Some((number, _)) = write.filter(|(_, deadline)| now >= *deadline) else {
                 self.write_deadlines.overdue_time = None;
                 return (has_failed, write.map(|(_, deadline)| deadline));
@@ -75,6 +75,7 @@ impl Forwarder {
     fn find_leading_write(
         &mut self,
         state: &ConnectionState<'_>,
+        now: Instant,
     ) -> Option<(CommandNumber, Instant)> {
         let (number, link_id) = self.pipeline.find_leading_flight()?;
         let write = self.pipeline.get_command(number).payload.write.as_ref()?;
@@ -82,7 +83,11 @@ impl Forwarder {
         let arrival_time = state.arrivals.refresh_arrival(write.arrival).time;
         let mut links = self.flights.running.iter().filter_map(|(_, flight)| flight.link.as_ref());
         let link = links.find(|link| link.id == link_id)?;
-        link.has_write_expiry
-            .then(|| (number, self.write_deadlines.get_reply_deadline(arrival_time)))
+        let deadline = self.write_deadlines.get_reply_deadline(arrival_time);
+        let has_deadline = match now < deadline {
+            true => link.has_write_expiry,
+            false => link.is_expiry_certain(&state.worker.server.env),
+        };
+        has_deadline.then_some((number, deadline))
     }
 }

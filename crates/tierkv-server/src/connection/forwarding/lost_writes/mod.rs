@@ -63,7 +63,7 @@ pub(super) async fn wait_until_settled(
         && timeout_at(deadline, join_all(writes.into_iter().map(settle_namespace))).await.is_err()
     {
         record_probe("server.lost_write_expired");
-        return lost_link.has_write_expiry;
+        return lost_link.is_expiry_certain(&worker.server.env);
     }
     true
 }
