@@ -3,7 +3,7 @@
 - ID: 0.3/final-check-3
 - State: fixed
 - Found by: an independent model tester of the fixes
-- Test: `test_script_is_not_charged_for_the_plain_commands_of_its_transaction` in `tests/known_bugs/test_work_limits.py`
+- Test: `test_script_is_not_charged_for_the_plain_commands_of_its_transaction` in `tests/known_bugs/test_work_limits.py`. The cost has the expected failure `known_bug_short_scripts_of_one_transaction_share_the_script_time_limit` in `crates/tierkv-server/tests/server/transaction_work.rs`
 
 ## Symptom
 

@@ -12,7 +12,7 @@ import redis.asyncio
 from redis.asyncio.retry import Retry
 from redis.backoff import NoBackoff
 
-from deployment import Deployment, check_promise
+from deployment import BugShown, Deployment, check_promise
 from tools.launcher import HOST
 
 
@@ -60,12 +60,9 @@ def test_write_to_an_owner_that_fails_in_an_outage_gets_a_reply(
     check_promise(reply is not None, "the node closed the connection")
 
 
-def test_forwarded_write_is_answered_in_time_on_a_slow_link(
-    deployment: Deployment, has_trigger: bool
-) -> None:
+def check_slow_link(deployment: Deployment, has_trigger: bool, **settings: str) -> None:
     subprocess.run(["ip", "link", "set", "lo", "mtu", "1500", "gso_max_segs", "1"], check=True)
-    # The reply is due after 3.2 s. With the default, a busy machine would have only 0.2 s to spare.
-    deployment.create_cluster(2, 2, threads=1, write_timeout="2s")
+    deployment.create_cluster(2, 2, threads=1, **settings)
     [tag] = deployment.list_tags([1])
     deployment.retry_commands([("SET", f"{tag}large", "x" * 10**6)])
     rules = f"""
@@ -82,3 +79,17 @@ def test_forwarded_write_is_answered_in_time_on_a_slow_link(
     writer.run_command("SET", f"{tag}small", 1)
     seconds = time.monotonic() - start_time
     check_promise(seconds < 5, f"the write took {seconds:.1f} s")
+
+
+def test_forwarded_write_is_answered_in_time_on_a_slow_link(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    """The reply is due after 3.2 s."""
+    check_slow_link(deployment, has_trigger, write_timeout="2s")
+
+
+@pytest.mark.xfail(reason="a busy machine exceeds the 0.2 s margin", raises=BugShown, strict=False)
+def test_forwarded_write_is_answered_in_time_on_a_slow_link_with_the_default_timeout(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    check_slow_link(deployment, has_trigger)

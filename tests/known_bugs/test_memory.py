@@ -13,7 +13,7 @@ from contextlib import closing, suppress
 import pytest
 
 from connection import Command
-from deployment import MIB, Deployment, check_promise
+from deployment import MIB, BugShown, Deployment, check_promise
 
 
 def check_peaks(deployment: Deployment, limit_mib: int) -> None:
@@ -79,6 +79,13 @@ def test_known_bug_replicas_take_at_most_eight_percent_of_the_memory(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     check_replica_memory(deployment, has_trigger, 0.08)
+
+
+@pytest.mark.xfail(reason="0.3/replicas-5", raises=BugShown, strict=False)
+def test_replicas_take_at_most_ten_percent_of_the_memory(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    check_replica_memory(deployment, has_trigger, 0.1)
 
 
 def test_rows_of_replicas_stay_within_their_share(

@@ -74,8 +74,8 @@ def test_no_node_takes_over_from_an_owner_whose_activation_is_overwritten(
     if not holds_within(lambda: deployment.try_commands([("GET", KEY)], former_index), 5):
         activation_key = allow_one_swap(deployment)
     deployment.retry_commands([("GET", KEY)], former_index)
-    owner_index = max(range(4), key=lambda index: read_served_epoch(deployment, index))
-    assert read_served_epoch(deployment, owner_index) > 0
+    epochs = [read_served_epoch(deployment, index) for index in range(4)]
+    [owner_index] = (index for index, epoch in enumerate(epochs) if epoch == max(epochs))
     check_delete_holds(
         deployment, activation_key if has_trigger else None, owner_index, isolated_index
     )

@@ -503,12 +503,14 @@ async fn known_bug_node_that_joined_after_a_move_stops_the_owners_of_the_origina
 
 #[tokio::test(start_paused = true)]
 async fn node_that_returns_from_a_copy_refuses_an_original_that_was_stopped() {
-    let cluster = create_stopped_cluster().await;
-    delete_keys_in_copy(&cluster, cluster.copy_bucket(), "copy").await;
-    join_all((0..3).map(|index| cluster.start_node(index))).await;
-    sleep(10 * SECOND).await;
-    assert_eq!(cluster.list_owned_namespaces(2), []);
-    assert!(cluster.get_node(2).cluster.get_statistics().rollbacks_refused_total > 0);
+    for location in COPY_LOCATIONS {
+        let cluster = create_stopped_cluster().await;
+        delete_keys_in_copy(&cluster, cluster.copy_bucket(), location).await;
+        join_all((0..3).map(|index| cluster.start_node(index))).await;
+        sleep(10 * SECOND).await;
+        assert_eq!(cluster.list_owned_namespaces(2), []);
+        assert!(cluster.get_node(2).cluster.get_statistics().rollbacks_refused_total > 0);
+    }
 }
 
 /// The registrations in the copy name processes that are older than the node's, and answer pings.

@@ -121,3 +121,18 @@ async fn writes_that_change_nothing_are_not_charged_their_row() {
         assert_eq!(client.call(&call).await, "$null", "{command}");
     }
 }
+
+/// Known issue: journal/bugs/script-is-charged-for-plain-commands.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the scripts ran beyond 0.5 s")]
+async fn known_bug_short_scripts_of_one_transaction_share_the_script_time_limit() {
+    let node = start_single_node(ServerConfig::default()).await;
+    let mut client = node.connect();
+    assert_eq!(client.call("SETBIT k 100000000 1").await, ":0");
+    let script = "redis.call('SETBIT','k',ARGV[1],1)return(redis.call('SETBIT','k',ARGV[1]+1,1))";
+    let commands =
+        Vec::from_iter((0..10_000).map(|index| format!("EVAL {script} 1 k {}", index * 2)));
+    let reply =
+        run_transaction(&mut client, &Vec::from_iter(commands.iter().map(String::as_str))).await;
+    assert!(reply.contains("exceeded"), "the scripts ran beyond 0.5 s: {reply:.80}");
+}

@@ -47,7 +47,11 @@ async fn count_store_reads(node: &Node, rows: Range<usize>) -> u64 {
     for rows in rows.chunks(100) {
         let reads = Vec::from_iter(rows.iter().map(|index| format!("GET {}", get_key(*index))));
         let expected = Vec::from_iter(rows.iter().map(|index| format!("${index:01000}")));
-        assert!(node.connect().run_pipeline(&reads).await == expected);
+        let replies = node.connect().run_pipeline(&reads).await;
+        // A miss fails if the store's latency exceeds `read_timeout`.
+        let error = replies.iter().find(|reply| reply.starts_with("-UNAVAILABLE object store"));
+        assert_eq!(error, None, "rows missed the cache");
+        assert!(replies == expected);
     }
     get_statistic(node, "/tree/read_fetches_total") - initial_count
 }
@@ -104,7 +108,7 @@ async fn planned_move_waits_for_the_hot_rows_however_long_they_take() {
 
 /// Known issue: journal/bugs/planned-move-misses-early-rows.md. A third of the runs fail.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "assertion")]
+#[should_panic(expected = "rows missed the cache")]
 async fn known_bug_planned_move_loads_the_hot_rows_that_were_written_at_the_start_of_an_epoch() {
     for seed in 0..40 {
         let node_envs = (0..2).map(|index| Env::for_test(2 * seed + index)).collect();
@@ -124,7 +128,7 @@ async fn check_slow_planned_move(deployment: Deployment, write_delay: Duration) 
     successor.backend.set_client_faults([rule]);
     wait_until(|| !successor.cluster.list_owned_namespaces().is_empty()).await;
     assert!(start_time.elapsed() > Duration::from_secs(10));
-    assert_eq!(count_store_reads(&successor, HOT_ROWS).await, 0);
+    assert_eq!(count_store_reads(&successor, HOT_ROWS).await, 0, "rows missed the cache");
 }
 
 #[tokio::test(start_paused = true)]
