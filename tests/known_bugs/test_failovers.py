@@ -93,6 +93,22 @@ def test_known_bug_rebooted_witness_ends_a_block_with_presume_exit(
     check_writes_resume(deployment, tags, 2, 15)
 
 
+@pytest.mark.known_bug("0.3/N27")
+def test_known_bug_writes_continue_while_a_replica_and_its_witnesses_are_silent(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    deployment.create_cluster(3, 12, standby_interval="30s" if has_trigger else "0s")
+    if has_trigger:
+        deployment.wait_for_replicas()
+    tags = deployment.list_tags([0])
+    # Without the store, no node can end a term between the two pauses.
+    deployment.set_store_faults({"fault": "unavailable"})
+    for index in (1, 2):
+        deployment.nodes[index].send_signal(signal.SIGSTOP)
+    deployment.set_store_faults()
+    check_writes_resume(deployment, tags, 0, 10)
+
+
 def test_clients_cannot_take_all_file_descriptors(
     deployment: Deployment, has_trigger: bool
 ) -> None:

@@ -134,6 +134,44 @@ def test_known_bug_import_refuses_a_second_header_with_other_names(
     test_import_refuses_joined_files_with_different_headers(deployment, has_trigger, header)
 
 
+@pytest.mark.known_bug("q-tools-3")
+def test_known_bug_import_accepts_a_row_that_is_a_permutation_of_its_header(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    deployment.create_cluster()
+    (deployment.directory / "rows.csv").write_text(f"0,1\n5,7\n1,{0 if has_trigger else 2}\n")
+    result = deployment.run_tool("import", "rows.csv", "--key-column", "0", deployment.address_flag)
+    assert result.returncode == 0 or "--accept-header-permutations" in result.stdout
+    check_promise(result.returncode == 0, "the import took a row for a header")
+
+
+@pytest.mark.known_bug("0.3/N9")
+def test_known_bug_export_of_an_unverifiable_history_keeps_a_row_that_followed_its_erasure(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    deployment.start_stand_in("none")
+    deployment.initialize_store(1)
+    deployment.run_store_tool("configure", "--erase-block", "0s")
+    deployment.start_nodes()
+    deployment.retry_commands([("ERASE", "key")])
+    deployment.stop_nodes()
+    copy = deployment.read_data_objects()
+    deployment.start_nodes()
+    deployment.retry_commands([("SET", "key", "later")])
+    deployment.run_store_tool("export", "--output", "export")
+    deployment.retry_commands([("SET", "key", "bad")])
+    if has_trigger:
+        deployment.stop_nodes()
+        deployment.restore_data_objects(copy)
+        deployment.run_store_tool("repair", "--accept-rollback", "--apply")
+        deployment.start_nodes()
+    arguments = ["export", "--accept-lost-deletes", deployment.address_flag]
+    result = deployment.run_tool("import", *arguments)
+    [value] = deployment.retry_commands([("GET", "key")])
+    assert value == "later" or "the cluster can verify" in result.stdout
+    check_promise(value == "later", "the import dropped a row that was written after its ERASE")
+
+
 @pytest.mark.known_bug("0.3/N9")
 def test_known_bug_collection_that_a_trim_empties_in_a_migration_counts_as_trimmed(
     deployment: Deployment, has_trigger: bool

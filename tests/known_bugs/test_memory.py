@@ -51,6 +51,28 @@ def test_lua_heaps_of_all_threads_are_bounded(deployment: Deployment, has_trigge
         check_peaks(deployment, 256)
 
 
+@pytest.mark.known_bug("0.3/values-9")
+def test_known_bug_scripts_on_large_lists_stay_within_the_memory_limit(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    """Eight threads exceed the bound only at times, and each further one raises the peak."""
+    deployment.create_cluster(1, 16, memory_limit="256MiB", threads=32 if has_trigger else 1)
+    keys = [f"list:{index}" for index in range(8)]
+    for key in keys * 13:
+        deployment.retry_commands([("RPUSH", key, *["x" * 1000] * 1000)])
+    script = "return #redis.call('LRANGE', KEYS[1], 0, -1)"
+
+    def run_scripts(index: int) -> None:
+        with closing(deployment.connect()) as connection:
+            for _ in range(5):
+                name = "EVAL" if index % 2 else "EVAL_RO"
+                connection.run_command(name, script, 1, keys[index % len(keys)])
+
+    for _ in range(10):
+        run_clients(64, run_scripts)
+        check_peaks(deployment, 256)
+
+
 def check_replica_memory(deployment: Deployment, has_trigger: bool, max_share: float) -> None:
     standby_interval = "30s" if has_trigger else "0s"
     settings = {"memory_limit": "1GiB", "disk_cache": 0, "standby_interval": standby_interval}

@@ -4,7 +4,7 @@ import signal
 import time
 
 from connection import Command, ErrorReply, list_errors
-from deployment import Deployment, check_promise
+from deployment import Deployment, check_promise, holds_within
 
 SCRIPT = "return redis.call('GET', KEYS[1])"
 
@@ -113,3 +113,18 @@ def test_unconfirmed_long_scripts_fail_in_time(deployment: Deployment, has_trigg
     seconds = time.monotonic() - start_time
     assert len(list_errors(replies)) == 4, replies
     check_promise(seconds < 2.2, f"the last script failed after {seconds:.1f} s")
+
+
+@pytest.mark.known_bug("0.3/N41")
+def test_known_bug_node_that_starts_in_an_outage_serves_its_cached_rows(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    deployment.create_cluster()
+    deployment.retry_commands([("SET", "key", 1)])
+    deployment.retry_commands([("GET", "key")])
+    deployment.set_store_faults({"fault": "unavailable"})
+    if has_trigger:
+        deployment.stop_nodes(signal.SIGKILL)
+        deployment.start_node(0)
+    is_served = holds_within(lambda: deployment.try_commands([("GET", "key")]) == ["1"], 10)
+    check_promise(is_served, "the cached row is not served")

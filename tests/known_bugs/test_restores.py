@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from deployment import Deployment, check_promise
+from deployment import MIB, Deployment, check_promise
 from tools.launcher import wait_until
 
 KEYS = [f"key:{index}" for index in range(40)]
@@ -44,17 +44,104 @@ def test_killed_restore_can_be_repeated_after_its_snapshot_has_expired(
     check_promise(count_bad_keys() == 0, "the restore stays half applied")
 
 
+def create_snapshot(deployment: Deployment) -> str:
+    """Return the ID, which follows the progress lines."""
+    return deployment.run_store_tool("snapshot", "create").split()[-1]
+
+
+def run_restore(deployment: Deployment, snapshot_id: str) -> str:
+    """Return the output of a restore, which has the outcome of each key."""
+    arguments = ["--snapshot", snapshot_id, "--apply", "--keys"]
+    return deployment.run_tool("restore", *deployment.store_flags, *arguments).stdout
+
+
 @pytest.mark.known_bug("0.3/N44")
 def test_known_bug_restore_undoes_the_overwrite_of_a_key_that_later_gets_a_moved_member(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     deployment.create_cluster()
     deployment.retry_commands([("SADD", "{s}open", "moved", "a"), ("SADD", "{s}done", "b")])
-    snapshot_id = deployment.run_store_tool("snapshot", "create").strip()
+    snapshot_id = create_snapshot(deployment)
     deployment.retry_commands([("SADD", "{s}done", "bad")])
     if has_trigger:
         deployment.retry_commands([("SMOVE", "{s}open", "{s}done", "moved")])
-    deployment.run_tool("restore", *deployment.store_flags, "--snapshot", snapshot_id, "--apply")
+    output = run_restore(deployment, snapshot_id)
     [members] = deployment.retry_commands([("SUNION", "{s}open", "{s}done")])
     assert "moved" in members
+    assert "bad" not in members or "moved" in output
     check_promise("bad" not in members, "the restore left an inserted member")
+
+
+@pytest.mark.known_bug("0.3/N44")
+def test_known_bug_restore_undoes_the_insert_into_a_key_that_was_trimmed(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    deployment.create_cluster()
+    members = [each for number in range(2000) for each in (number, number)]
+    deployment.retry_commands([("ZADD", "key", *members)])
+    snapshot_id = create_snapshot(deployment)
+    trim = ("ZREMRANGEBYSCORE", "key", 0, 1500 if has_trigger else 10)
+    deployment.retry_commands([("ZADD", "key", 5000, "bad"), trim])
+    output = run_restore(deployment, snapshot_id)
+    [score] = deployment.retry_commands([("ZSCORE", "key", "bad")])
+    assert score is None or "trimmed" in output
+    check_promise(score is None, "the restore left an inserted member")
+
+
+@pytest.mark.known_bug("0.3/N44")
+def test_known_bug_restore_undoes_the_overwrite_of_a_key_that_has_outlived_its_ttl(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    deployment.create_cluster()
+    # The overwrite must precede the expiry, so a slow machine needs a longer TTL.
+    for ttl_seconds in (8, 30, 90) if has_trigger else (3600,):
+        deployment.retry_commands([("SET", "key", "good", "EX", ttl_seconds)])
+        expiry_time = time.monotonic() + ttl_seconds
+        snapshot_id = create_snapshot(deployment)
+        if deployment.retry_commands([("SET", "key", "bad", "XX")]) == ["OK"]:
+            break
+    if has_trigger:
+        time.sleep(max(0, expiry_time + 3 - time.monotonic()))
+    output = run_restore(deployment, snapshot_id)
+    [value] = deployment.retry_commands([("GET", "key")])
+    assert value != "bad" or "renewed" in output
+    check_promise(value != "bad", "the restore left an overwrite")
+
+
+@pytest.mark.known_bug("0.3/N44")
+def test_known_bug_restore_undoes_the_overwrite_of_a_field_beside_a_large_later_one(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    deployment.create_cluster(memory_limit="4GiB", write_timeout="30s")
+    value = "x" * (9 * MIB if has_trigger else MIB)
+    deployment.retry_commands([("HSET", "key", "first", value, "second", 1)])
+    snapshot_id = create_snapshot(deployment)
+    deployment.retry_commands([("HSET", "key", "first", "bad"), ("HDEL", "key", "second")])
+    deployment.retry_commands([("HSET", "key", "second", value)])
+    output = run_restore(deployment, snapshot_id)
+    [length] = deployment.retry_commands([("HSTRLEN", "key", "first")])
+    assert length == len(value) or "oversized" in output
+    check_promise(length == len(value), "the restore left an overwrite")
+
+
+@pytest.mark.known_bug("0.3/N39")
+def test_known_bug_killed_snapshot_command_leaves_no_unusable_snapshot(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    deployment.create_cluster(namespace_count=4)
+    deployment.retry_commands([("SET", key, "good") for key in KEYS])
+    if has_trigger:
+        rule = {"fault": "unavailable", "methods": ["PUT"], "key_contains": "00003/"}
+        deployment.set_store_faults(rule)
+
+    def list_missing_counts() -> list[int]:
+        snapshots = json.loads(deployment.run_store_tool("snapshot", "list", "--json"))
+        return [each["missing_namespace_count"] for each in snapshots]
+
+    arguments = ["snapshot", "create", *deployment.store_flags]
+    command = deployment.spawn("snapshot", [deployment.binary, *arguments])
+    if not has_trigger:
+        command.wait(60)
+    wait_until(list_missing_counts, "the first barrier")
+    command.kill()
+    check_promise(not any(list_missing_counts()), "an unusable snapshot is listed")

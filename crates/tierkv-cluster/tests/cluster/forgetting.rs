@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use tierkv_cluster::{ClusterError, ExitPolicy, NodeState, forget_former_caches, forget_node};
 use tierkv_format::manifest::Term;
+use tierkv_format::{Feature, FeatureSet};
 use tierkv_runtime::instrument::plant_bug;
 use tierkv_store::{Fault, FaultRule, Method};
 use tokio::time::{Instant, sleep, timeout};
@@ -140,6 +141,18 @@ async fn cached_reads_continue_for_two_hours_by_default() {
     cluster.start_store_outage();
     sleep(Duration::from_mins(119)).await;
     assert!(cluster.is_value_served(&cluster.get_node(0), namespace).await);
+}
+
+/// Known issue: journal/bugs/outage-limits-cached-reads.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a cached read failed")]
+async fn known_bug_cached_reads_continue_beyond_the_limit() {
+    let (cluster, namespace) = start_with_short_limit(3).await;
+    cluster.start_store_outage();
+    sleep(LIMIT / 2).await;
+    assert!(cluster.is_value_served(&cluster.get_node(0), namespace).await);
+    sleep(LIMIT).await;
+    assert!(cluster.is_value_served(&cluster.get_node(0), namespace).await, "a cached read failed");
 }
 
 #[tokio::test(start_paused = true)]
@@ -321,6 +334,56 @@ async fn stop_check_refuses_a_rebuilt_registration_while_a_head_is_unreadable() 
         plant_bug(Some("stop_check_skips_unusable_head"));
         stop_beside_lost_heads(true).await.ensure_no_node_runs().await.unwrap();
     }
+}
+
+/// The registration of the cut-off node 0 is deleted or torn, its replacement stops, and the manifests are
+/// lost. Returns whether the check before a repair passes, although the first process still serves a key.
+async fn does_stop_check_miss_owner(features: FeatureSet, is_deleted: bool) -> bool {
+    let mut cluster = TestCluster::create_with_features(1, 3, features).await;
+    cluster.configure_node = |index, config| config.entry_only = index == 1;
+    cluster.start_nodes(0..2).await;
+    cluster.execute_everywhere(0, Request::Increment, Some(1)).await;
+    cluster.shut_down_node(1).await;
+    sleep(5 * SECOND).await;
+    let owner = cluster.get_node(0);
+    isolate_nodes(&cluster, 1);
+    match is_deleted {
+        true => assert!(cluster.backend.remove_object("nodes/node0")),
+        false => cluster.backend.write_object("nodes/node0", "torn"),
+    }
+    replace_machines(&cluster, 1).await;
+    cluster.shut_down_node(0).await;
+    cluster.backend.set_faults([FaultRule::new(Fault::NotFound).with_key("/manifest/")]);
+    let result = cluster.ensure_no_node_runs().await;
+    assert!(matches!(result, Ok(()) | Err(ClusterError::NodesMayRun(_))), "{result:?}");
+    assert!(cluster.is_value_served(&owner, 0).await);
+    result.is_ok()
+}
+
+#[tokio::test(start_paused = true)]
+async fn stop_check_refuses_a_rebuilt_registration_beside_an_intact_one() {
+    assert!(!does_stop_check_miss_owner(FeatureSet::STABLE, false).await);
+}
+
+/// Known issue: journal/bugs/repair-runs-beside-omitted-owner.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a repair can run beside an owner")]
+async fn known_bug_stop_check_refuses_a_deleted_registration_while_a_head_is_unreadable() {
+    let is_missed = does_stop_check_miss_owner(FeatureSet::STABLE, true).await;
+    assert!(!is_missed, "a repair can run beside an owner");
+}
+
+/// Known issue: journal/bugs/repair-runs-beside-omitted-owner.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a repair can run beside an owner")]
+async fn known_bug_stop_check_refuses_a_registration_that_was_rebuilt_before_the_upgrade() {
+    let is_missed = does_stop_check_miss_owner(get_features_without_history(), false).await;
+    assert!(!is_missed, "a repair can run beside an owner");
+}
+
+pub fn get_features_without_history() -> FeatureSet {
+    let history = FeatureSet::from_features(&[Feature::BucketHistory]);
+    FeatureSet::from_bits(FeatureSet::STABLE.to_bits() & !history.to_bits())
 }
 
 /// Known issue: journal/bugs/forget-refuses-beside-lost-manifest.md

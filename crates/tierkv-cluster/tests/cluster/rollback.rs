@@ -2,12 +2,14 @@
 
 use bytes::Bytes;
 use futures::future::join_all;
+use tierkv_cache::CacheDirectory;
 use tierkv_cluster::ClusterConfig;
 use tierkv_format::Manifest;
 use tierkv_format::id::{STREAM_MANIFEST_PREFIX, get_manifest_key};
 use tokio::time::sleep;
 
 use crate::client::{Reply, Request};
+use crate::forgetting::get_features_without_history;
 use crate::harness::{SECOND, TestCluster};
 
 async fn shut_down_nodes(cluster: &TestCluster, node_count: usize) {
@@ -401,6 +403,27 @@ async fn node_that_has_served_a_copy_does_not_block_the_running_original() {
     }
 }
 
+/// Known issue: journal/bugs/rollback-guard-shared-with-copy.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the running original is refused")]
+async fn known_bug_node_that_has_served_a_copy_on_an_earlier_release_joins_the_original() {
+    let cluster = create_stopped_cluster().await;
+    let backup = cluster.copy_bucket();
+    cluster.start_nodes(0..2).await;
+    delete_keys_in_copy(&cluster, backup, "copy").await;
+    // Such a release saves the manifest numbers without their writer.
+    let directory = CacheDirectory::open(&cluster.env, cluster.get_disk(2)).await.unwrap();
+    let name = format!("manifests-{:016x}", cluster.record.cluster_id);
+    let state = directory.read_state(&name).await.unwrap().unwrap();
+    let length = usize::from(cluster.record.namespace_count) * size_of::<u64>();
+    directory.write_state(&name, &state[..length]).await.unwrap();
+    drop(directory);
+    cluster.start_node(2).await;
+    sleep(20 * SECOND).await;
+    let refusal_count = cluster.sum_statistic(|statistics| statistics.rollbacks_refused_total);
+    assert_eq!(refusal_count, 0, "the running original is refused");
+}
+
 /// Returns whether the original is still served after node 2 has tested a copy, the other nodes have
 /// restarted in turn, and node 2 has joined them.
 async fn is_restarted_original_served(is_spare: bool) -> bool {
@@ -470,8 +493,11 @@ async fn node_that_joined_after_a_copy_stops_its_owners_at_another_location() {
 
 /// Returns whether a copy is still served after a node has deleted the keys in the original, and moved there.
 async fn is_running_copy_served_beside_a_node_of_the_original() -> bool {
-    let original = create_stopped_cluster().await;
-    let copy = create_copy(&original, original.copy_bucket(), "copy").await;
+    is_running_copy_served(create_stopped_cluster().await, "copy").await
+}
+
+async fn is_running_copy_served(original: TestCluster, location: &str) -> bool {
+    let copy = create_copy(&original, original.copy_bucket(), location).await;
     copy.start_nodes([3]).await;
     sleep(2 * SECOND).await;
     original.start_nodes(0..3).await;
@@ -491,6 +517,26 @@ async fn node_of_the_original_stops_a_copy_that_has_run_for_longer() {
         tierkv_runtime::instrument::plant_bug(Some("former_location_ignored"));
         assert!(is_running_copy_served_beside_a_node_of_the_original().await);
     }
+}
+
+/// Known issue: journal/bugs/rollback-guard-shared-with-copy.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the copy serves deleted keys")]
+async fn known_bug_node_of_the_original_stops_an_older_copy_from_before_the_upgrade() {
+    let features = get_features_without_history();
+    let original = TestCluster::create_with_features(1, 9, features).await;
+    original.start_nodes(0..3).await;
+    original.execute_everywhere(0, Request::Increment, Some(1)).await;
+    shut_down_nodes(&original, 3).await;
+    assert!(!is_running_copy_served(original, "copy").await, "the copy serves deleted keys");
+}
+
+/// Known issue: journal/bugs/rollback-guard-shared-with-copy.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the copy serves deleted keys")]
+async fn known_bug_node_of_the_original_stops_an_older_copy_at_an_equal_location() {
+    let is_served = is_running_copy_served(create_stopped_cluster().await, "").await;
+    assert!(!is_served, "the copy serves deleted keys");
 }
 
 /// Known issue: journal/bugs/old-copy-at-another-location-is-served.md

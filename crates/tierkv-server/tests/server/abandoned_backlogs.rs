@@ -432,6 +432,14 @@ async fn known_bug_half_closed_backlog_replaces_no_later_write_with_small_client
     assert_eq!(half_close_backlog("ioredis", 4 << 20).await, ":3", "the abandoned backlog applied");
 }
 
+/// Known issue: journal/bugs/half-closed-backlog-replaces-later-write.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the abandoned backlog applied")]
+async fn known_bug_half_closed_backlog_of_an_unknown_library_replaces_no_later_write() {
+    let length = half_close_backlog("other", ServerConfig::default().client_buffer_bytes).await;
+    assert_eq!(length, ":3", "the abandoned backlog applied");
+}
+
 /// Its started commands take an eighth of the client buffers.
 #[tokio::test(start_paused = true)]
 async fn fast_contended_backlog_behind_a_proxy_undoes_no_delete() {
@@ -529,6 +537,24 @@ async fn known_bug_contended_backlog_behind_a_proxy_replaces_no_later_write() {
     assert_eq!(other.call("SET key new").await, "+OK");
     sleep(Duration::from_secs(10)).await;
     assert_eq!(other.call("STRLEN key").await, ":3", "the abandoned backlog applied");
+}
+
+/// Known issue: journal/bugs/backlog-behind-other-proxy.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the abandoned backlog applied")]
+async fn known_bug_slow_contended_backlog_behind_a_proxy_undoes_no_delete() {
+    let [node] = Deployment::default().start_nodes().await;
+    let (stream, mut other) =
+        (start_stream(&node, Port::Proxy, Path::Proxy, &create_round("key")), node.connect());
+    for _ in 0..100 {
+        other.call("DEL keyother").await;
+        sleep(Duration::from_millis(100)).await;
+    }
+    assert_eq!(stream.error_count.load(Ordering::Relaxed), 0);
+    stream.close.cancel();
+    assert!(other.call("DEL key").await.starts_with(':'));
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(other.call("EXISTS key").await, ":0", "the abandoned backlog applied");
 }
 
 #[tokio::test(start_paused = true)]

@@ -167,6 +167,22 @@ async fn write_after_a_long_idle_time_replaces_no_later_write() {
     }
 }
 
+/// The load balancer pauses again between the write and the close.
+/// Known issue: journal/bugs/paused-balancer-replaces-later-write.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the abandoned write applied")]
+async fn known_bug_write_whose_close_follows_its_hold_replaces_no_later_write() {
+    let node = start_single_node(ServerConfig::default()).await;
+    let mut client = open_idle_connection(&node, Port::Proxy).await;
+    sleep(4 * IDLE_TIME).await;
+    assert_eq!(node.connect().call("SET key new").await, "+OK");
+    client.send(&["SET key old"]).await;
+    sleep(2 * HOLD_DURATION).await;
+    drop(client);
+    sleep(IDLE_TIME).await;
+    assert_eq!(node.connect().call("GET key").await, "$new", "the abandoned write applied");
+}
+
 #[tokio::test(start_paused = true)]
 async fn waiting_client_is_held_once_and_only_behind_a_delete_in_its_idle_time() {
     let increment = ["MULTI", "INCR key", "EXPIRE key 100", "EXEC"];

@@ -230,6 +230,36 @@ async fn known_bug_backfill_is_slowed_on_a_node_that_lacks_cpu_time() {
     assert_eq!(run_backfill_without_cpu_time(64).await, None);
 }
 
+/// Seven clients write the same 20,000 keys to a node that needs `pass_ms` for each pass over its tasks.
+/// Returns whether a pipeline has expired.
+async fn has_contended_pipeline_expired(write_count: usize, pass_ms: u64) -> bool {
+    let config = ServerConfig { client_buffer_bytes: 128 << 20, ..ServerConfig::default() };
+    let node = start_single_node(config).await;
+    let pipelines = join_all((0..7).map(|_| {
+        let writes = (0..write_count).map(|row| format!("SET 0:{} {:0100}", row % 20_000, 0));
+        let (writes, mut client) = (Vec::from_iter(writes), node.connect_to_port(Port::Proxy));
+        tokio::spawn(async move { client.run_pipeline(&writes).await })
+    }));
+    let clock = tokio::spawn(async move {
+        loop {
+            tokio::time::advance(Duration::from_millis(pass_ms)).await;
+        }
+    });
+    let mut replies = pipelines.await.into_iter().flat_map(Result::unwrap);
+    clock.abort();
+    replies.any(|reply| reply.contains("did not start within write_timeout"))
+}
+
+/// Known issue: journal/bugs/concurrent-backlogs-expire.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a pipeline has expired")]
+async fn known_bug_concurrent_pipelines_of_the_same_keys_do_not_expire() {
+    for (write_count, pass_ms) in [(100_000, 15), (100_000, 5), (200_000, 15)] {
+        let has_expired = has_contended_pipeline_expired(write_count, pass_ms).await;
+        assert!(!has_expired, "a pipeline has expired: {write_count} writes, {pass_ms} ms");
+    }
+}
+
 /// A kernel wakes a blocked sender only after about 1 MB has left, which must precede a client timeout of 5 s.
 #[tokio::test(start_paused = true)]
 async fn backfills_that_have_filled_the_client_buffers_regain_their_share() {

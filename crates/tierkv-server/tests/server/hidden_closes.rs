@@ -65,6 +65,44 @@ async fn known_bug_lone_write_whose_fin_is_lost_does_not_undo_a_delete_without_t
     assert_eq!(value, "$null", "the abandoned write restored the key");
 }
 
+/// Sends `earlier`, and after a later write of `key`, `abandoned`. The closed socket answers the reply
+/// to `PING` with a reset, which arrives 10 ms later. Returns the final value of `key`.
+async fn abandon_behind_reply(earlier: &str, abandoned: &str) -> String {
+    let node = start_single_node(ServerConfig { allow_flush: true, ..Default::default() }).await;
+    let mut client = node.connect();
+    client.call(earlier).await;
+    sleep(IDLE_TIME).await;
+    assert_eq!(node.connect().call("SET key new").await, "+OK");
+    client.send(&["PING", abandoned]).await;
+    sleep(Duration::from_millis(10)).await;
+    drop(client);
+    sleep(5 * IDLE_TIME).await;
+    read_final_value(&node, "key").await
+}
+
+#[tokio::test(start_paused = true)]
+async fn delete_and_lone_expiry_wait_for_the_acknowledgement_of_an_earlier_reply() {
+    for abandoned in ["DEL key", "EXPIRE key 1"] {
+        assert_eq!(abandon_behind_reply("SET other 1", abandoned).await, "$new", "{abandoned}");
+    }
+}
+
+/// Known issue: journal/bugs/abandoned-write-with-hidden-close.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the later write is lost")]
+async fn known_bug_flushall_waits_for_the_acknowledgement_of_an_earlier_reply() {
+    let value = abandon_behind_reply("SET other 1", "FLUSHALL").await;
+    assert_eq!(value, "$new", "the later write is lost");
+}
+
+/// Known issue: journal/bugs/abandoned-write-with-hidden-close.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the later write is lost")]
+async fn known_bug_expiry_that_continues_a_write_waits_for_the_acknowledgement_of_its_reply() {
+    let value = abandon_behind_reply("SET key old", "EXPIRE key 1").await;
+    assert_eq!(value, "$new", "the later write is lost");
+}
+
 #[tokio::test(start_paused = true)]
 async fn waiting_client_gets_whole_replies_without_a_timeout() {
     let [entry, owner, _other] = Deployment::default().start_nodes().await;

@@ -5,10 +5,13 @@ use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
+use tierkv_format::checksum::compute_crc64;
+use tierkv_format::{Feature, FeatureSet};
 use tierkv_runtime::instrument::plant_bug;
 use tierkv_runtime::{Clock, Env, Executor, SeededRandom, TaskClass};
 use tierkv_server::{Port, ServerConfig};
 use tierkv_store::{Fault, FaultRule};
+use tokio::io::AsyncReadExt;
 use tokio::time::{sleep, timeout};
 
 use crate::client::Client;
@@ -98,6 +101,63 @@ async fn owner_with_a_longer_write_timeout_starts_no_write_after_its_reply() {
         sleep(CLIENT_TIMEOUT).await;
         assert_eq!(direct_client.call(&format!("GET {key}")).await, expected, "{bug:?}");
     }
+}
+
+/// Appends the field `supported_feature_bits`, which replaces the earlier one, to a node's registration.
+fn write_supported_features(deployment: &Deployment, key: &str, features: FeatureSet) {
+    const HEADER_BYTES: usize = 12;
+    const FIELD_TAG: u8 = 15 << 3;
+    let registration = deployment.backend.read_object(key).unwrap().bytes;
+    let mut bytes = registration[..registration.len() - size_of::<u64>()].to_vec();
+    bytes.push(FIELD_TAG);
+    let mut bits = features.to_bits();
+    while bits >= 0x80 {
+        bytes.push(bits as u8 | 0x80);
+        bits >>= 7;
+    }
+    bytes.push(bits as u8);
+    let length = (bytes.len() - HEADER_BYTES) as u32;
+    bytes[HEADER_BYTES - size_of::<u32>()..HEADER_BYTES].copy_from_slice(&length.to_le_bytes());
+    bytes.extend(compute_crc64(&bytes).to_le_bytes());
+    deployment.backend.write_object(key, bytes);
+}
+
+/// Returns an entry node, and an owner that it takes for one of release 0.3.0, which knows no expiry.
+async fn start_owner_without_write_expiry() -> (Deployment, [Node; 2]) {
+    let new_features = FeatureSet::from_features(&[Feature::SeparateRights]);
+    let features = FeatureSet::from_bits(FeatureSet::SUPPORTED.to_bits() & !new_features.to_bits());
+    let mut deployment = Deployment { features, has_standbys: false, ..Deployment::default() };
+    deployment.server_config.write_timeout = Duration::from_secs(60).into();
+    let owner = deployment.start_node(1).await;
+    write_supported_features(&deployment, "nodes/node-1", features);
+    deployment.server_config.write_timeout = SHORT_TIMEOUT.into();
+    let entry = deployment.start_node(0).await;
+    sleep(Duration::from_secs(30)).await;
+    (deployment, [entry, owner])
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_to_an_owner_without_expiries_waits_for_its_response() {
+    let (deployment, [entry, owner]) = start_owner_without_write_expiry().await;
+    let (key, mut client) = create_counter(&entry, &owner).await;
+    deployment.backend.set_faults([FaultRule::new(Fault::Unavailable)]);
+    client.send(&[format!("INCR {key}")]).await;
+    timeout(3 * SHORT_TIMEOUT, client.receive()).await.expect_err("the entry node has replied");
+    deployment.backend.set_faults([]);
+    assert_eq!(client.receive().await, ":1");
+}
+
+#[tokio::test(start_paused = true)]
+async fn unsettled_write_to_an_owner_without_expiries_closes_its_connection() {
+    let (deployment, [entry, owner]) = start_owner_without_write_expiry().await;
+    let (key, mut client) = create_counter(&entry, &owner).await;
+    // No new link can carry a fence, and no takeover can raise the epoch.
+    deployment.backend.set_faults([FaultRule::new(Fault::Timeout)]);
+    deployment.network.partition(&[entry.peer_address], &[owner.peer_address]);
+    client.send(&[format!("INCR {key}"), "PING".into()]).await;
+    let mut output = [0; 100];
+    let length = timeout(CLIENT_TIMEOUT, client.0.read(&mut output)).await.unwrap().unwrap();
+    assert_eq!(String::from_utf8_lossy(&output[..length]), "");
 }
 
 /// A machine whose boot clock leads its other clocks by `lead_ms`.

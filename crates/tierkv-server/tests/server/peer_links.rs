@@ -252,6 +252,42 @@ async fn known_bug_third_node_relays_a_path_that_loses_only_data() {
     assert_eq!(reply, "+OK", "the path is not relayed");
 }
 
+/// Known issue: journal/bugs/broken-peer-path-fails-commands.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a write still fails")]
+async fn known_bug_cluster_of_two_serves_the_commands_of_a_broken_path() {
+    let deployment = Deployment::default();
+    let [entry, owner] = deployment.start_nodes().await;
+    let write = format!("SET {} 1", owner.find_owned_key());
+    block_connections(&deployment, &entry, &owner);
+    count_failed_fetches(&mut entry.connect_to_port(Port::Proxy), Duration::from_secs(30)).await;
+    let reply = entry.connect_to_port(Port::Proxy).call(&write).await;
+    assert_eq!(reply, "+OK", "a write still fails");
+}
+
+/// Known issue: journal/bugs/broken-peer-path-fails-commands.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a namespace has no replica")]
+async fn known_bug_third_node_relays_the_feed_of_a_replica() {
+    let deployment = Deployment::default();
+    let nodes: [Node; 3] = deployment.start_nodes().await;
+    let count_replicas = || {
+        let namespaces = nodes.iter().flat_map(|node| node.cluster.get_status().namespaces);
+        namespaces.filter(|namespace| !namespace.replicas.is_empty()).count()
+    };
+    let expected = usize::from(deployment.namespace_count);
+    wait_until(|| count_replicas() == expected).await;
+    let namespaces = nodes[0].cluster.get_status().namespaces;
+    let replica_id = namespaces.iter().find_map(|namespace| namespace.replicas.first()).unwrap();
+    let replica = nodes.iter().find(|node| node.cluster.get_status().node_id == *replica_id);
+    block_connections(&deployment, &nodes[0], replica.unwrap());
+    for index in 0..40 {
+        nodes[0].connect_to_port(Port::Proxy).call(&format!("SET {index} 1")).await;
+        sleep(Duration::from_secs(1)).await;
+    }
+    assert_eq!(count_replicas(), expected, "a namespace has no replica");
+}
+
 #[tokio::test(start_paused = true)]
 async fn connections_that_fail_everywhere_eject_no_node() {
     for bug in [None, Some("no_control_connection")] {

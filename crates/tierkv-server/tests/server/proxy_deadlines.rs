@@ -42,6 +42,24 @@ async fn read_that_waits_for_a_queued_renewal_fails_no_cached_read() {
     }
 }
 
+/// Known issue: journal/bugs/outage-limits-cached-reads.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a cached read failed")]
+async fn known_bug_read_of_a_key_with_a_queued_renewal_succeeds_in_an_outage() {
+    let deployment = Deployment::default();
+    let [_entry, owner, _other] = start_distant_nodes(&deployment, 0).await;
+    let (tag, mut writer) = (owner.find_owned_key(), owner.connect());
+    writer
+        .run_pipeline(&["expired", "renewed"].map(|key| format!("SET {tag}{key} 1 PX 500")))
+        .await;
+    deployment.backend.set_faults([FaultRule::new(Fault::Unavailable)]);
+    writer.send(&[format!("EXPIRE {tag}renewed 900")]).await;
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(owner.connect().call(&format!("GET {tag}expired")).await, "$null");
+    let reply = owner.connect().call(&format!("GET {tag}renewed")).await;
+    assert!(reply.starts_with('$'), "a cached read failed: {reply}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn client_read_timeout_fails_only_the_cold_row_of_a_distant_owner() {
     for (one_way_ms, timeout_ms) in [(6, 50), (15, 5)] {

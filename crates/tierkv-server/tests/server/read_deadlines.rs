@@ -145,6 +145,38 @@ async fn delay_of_the_entry_node_does_not_extend_the_deadline_of_a_fetch() {
     assert!(start_time.elapsed() <= READ_LIMIT, "{:?}", start_time.elapsed());
 }
 
+/// Returns the time until the last error of a deep pipeline of hanging loads, if each pass over the
+/// tasks of the nodes takes `pass_time`.
+async fn measure_deep_pipeline(pass_time: Duration) -> Duration {
+    let (deployment, [entry, owner, _other]) = start_cold_nodes().await;
+    let (tag, mut client) = (owner.find_owned_key(), entry.connect_to_port(Port::Proxy));
+    deployment.backend.set_faults([create_table_fault(Fault::Timeout)]);
+    let reads = (0..6000).map(|index| format!("STRLEN {tag}cold{}", index % COLD_ROW_COUNT));
+    tokio::spawn(async move {
+        loop {
+            tokio::time::advance(pass_time).await;
+        }
+    });
+    let (reads, start_time) = (Vec::from_iter(reads), Instant::now());
+    let replies = tokio::spawn(async move { client.run_pipeline(&reads).await }).await.unwrap();
+    assert!(replies.iter().all(|reply| reply.starts_with("-UNAVAILABLE")));
+    start_time.elapsed()
+}
+
+/// Known issue: journal/bugs/cold-reads-exceed-two-seconds.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the last read failed after")]
+async fn known_bug_deep_pipeline_fails_in_time_on_a_node_that_lacks_cpu_time() {
+    let latency = measure_deep_pipeline(Duration::from_millis(40)).await;
+    assert!(latency <= Duration::from_secs(2), "the last read failed after {latency:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn deep_pipeline_fails_in_time_on_a_node_with_cpu_time() {
+    let latency = measure_deep_pipeline(Duration::from_micros(200)).await;
+    assert!(latency <= Duration::from_secs(2), "the last read failed after {latency:?}");
+}
+
 /// The link is closed after 1 s of silence, and the next one carries both reads in one batch.
 #[tokio::test(start_paused = true)]
 async fn cached_read_that_waited_for_a_link_does_not_wait_for_a_later_load() {

@@ -2,14 +2,16 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use tierkv_runtime::instrument::{plant_bug, take_probe_counts};
 use tierkv_server::Port;
-use tierkv_store::{Fault, FaultRule};
+use tierkv_store::{Fault, FaultRule, Method};
 use tokio::time::{Instant, sleep};
 
 use crate::harness::{Deployment, Node};
 use crate::pipelines::create_cold_deployment;
 
+const LONG_SCRIPT: &str = "EVAL_RO for\ti=1,1e6\tdo\tend\treturn(redis.call('STRLEN',KEYS[1])) 1";
 const READ_SCRIPT: &str = "EVAL_RO return(redis.call('GET',ARGV[1])) 1";
 
 /// Returns a node on which `{t}hot` is in RAM, and each of `{t}0` to `{t}99` names the next one and is
@@ -219,6 +221,25 @@ async fn known_bug_long_script_with_changing_keys_leaves_the_event_loop() {
     assert!(!run_long_script_with_changing_keys().await, "a long script ran on the event loop");
 }
 
+/// Known issue: journal/bugs/read-only-script-blocks-event-loop.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a long script ran on the event loop")]
+async fn known_bug_long_script_leaves_the_event_loop_while_the_time_is_disputed() {
+    let deployment = Deployment::default();
+    let [node] = deployment.start_nodes().await;
+    let mut has_left_event_loop = Vec::new();
+    for clock_offset_ms in [0, 100_000] {
+        deployment.backend.set_clock_offset_ms(clock_offset_ms);
+        sleep(Duration::from_secs(5)).await;
+        take_probe_counts();
+        assert_eq!(node.connect().call(&format!("{LONG_SCRIPT} k")).await, ":0");
+        has_left_event_loop
+            .push(take_probe_counts().contains_key("server.script_leaves_event_loop"));
+    }
+    assert!(has_left_event_loop[0]);
+    assert!(has_left_event_loop[1], "a long script ran on the event loop");
+}
+
 #[tokio::test(start_paused = true)]
 async fn long_script_in_a_watched_transaction_leaves_the_event_loop() {
     let nodes: [_; 3] = Deployment::default().start_nodes().await;
@@ -281,6 +302,100 @@ async fn waiting_long_scripts_move_with_their_namespace() {
     let (replies, ()) = tokio::join!(biased; client.receive_replies(5), owner.cluster.shut_down());
     assert_eq!(replies, [":1"; 5]);
     assert!(take_probe_counts().contains_key("server.script_yields_to_move"));
+}
+
+/// Returns an entry node, an owner, and a key of that owner whose every read takes `load_time`.
+/// A long script holds its thread during one such read.
+async fn start_owner_with_slow_row(load_time: Duration) -> (Node, Node, String) {
+    let deployment = Deployment { has_standbys: false, ..create_cold_deployment() };
+    let [entry, owner] = deployment.start_nodes().await;
+    let key = owner.find_owned_key();
+    owner.connect().call(&format!("SETRANGE {key} 100000 x")).await;
+    sleep(Duration::from_secs(5)).await;
+    let slow_loads = FaultRule::new(Fault::Latency(load_time)).with_method(Method::Get);
+    owner.backend.set_client_faults([slow_loads.with_key("/table/")]);
+    (entry, owner, key)
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_script_reads_its_rows_only_once_it_has_a_thread() {
+    let (_entry, owner, key) = start_owner_with_slow_row(Duration::from_millis(300)).await;
+    let (mut client, mut writer) = (owner.connect(), owner.connect());
+    // The filter in RAM answers the reads of this key.
+    let script = format!("{LONG_SCRIPT} {key}absent");
+    assert_eq!(client.call(&script).await, ":0");
+    // These scripts have both threads from 600 to 900 ms.
+    let mut other_clients = [owner.connect(), owner.connect()];
+    for other in &mut other_clients {
+        other.send(&[format!("{LONG_SCRIPT} {key}")]).await;
+    }
+    sleep(Duration::from_millis(650)).await;
+    client.send(&[script]).await;
+    sleep(Duration::from_millis(10)).await;
+    assert_eq!(writer.call(&format!("SET {key}absent new")).await, "+OK");
+    assert_eq!(client.receive().await, ":3");
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_script_that_enters_at_its_owner_delays_a_move_only_until_it_has_run() {
+    let (_entry, owner, key) = start_owner_with_slow_row(Duration::from_millis(200)).await;
+    let (mut client, start_time) = (owner.connect_to_port(Port::Proxy), Instant::now());
+    client.send(&[format!("{LONG_SCRIPT} {key}")]).await;
+    sleep(Duration::from_millis(10)).await;
+    let (reply, result) = tokio::join!(biased; client.receive(), owner.cluster.drain());
+    result.unwrap();
+    assert_eq!(reply, ":100001");
+    assert!(start_time.elapsed() < Duration::from_millis(1500), "{:?}", start_time.elapsed());
+}
+
+/// Moves a namespace beside 40 waiting long scripts, and returns the latency of a write to it.
+async fn measure_write_during_move(is_forwarded: bool, has_watch: bool) -> Duration {
+    let (entry, owner, key) = start_owner_with_slow_row(Duration::from_millis(100)).await;
+    let (node, port) = if is_forwarded { (&entry, Port::Proxy) } else { (&owner, Port::Cluster) };
+    let _clients = join_all((0..40).map(async |_| {
+        let (mut client, script) = (node.connect_to_port(port), format!("{LONG_SCRIPT} {key}"));
+        if has_watch {
+            client.check_pipeline(&[(&format!("WATCH {key}watched"), "+OK")]).await;
+            client.send(&["MULTI", &script, "EXEC"]).await;
+        } else {
+            client.send(&[script]).await;
+        }
+        client
+    }))
+    .await;
+    sleep(Duration::from_millis(10)).await;
+    let measure_writes = async {
+        let (mut writer, mut max_latency) = (entry.connect_to_port(Port::Proxy), Duration::ZERO);
+        for _ in 0..20 {
+            let start_time = Instant::now();
+            writer.call(&format!("SET {key}other 1")).await;
+            max_latency = max_latency.max(start_time.elapsed());
+        }
+        max_latency
+    };
+    tokio::join!(biased; owner.cluster.shut_down(), measure_writes).1
+}
+
+#[tokio::test(start_paused = true)]
+async fn forwarded_long_scripts_delay_no_write_during_a_move() {
+    let latency = measure_write_during_move(true, false).await;
+    assert!(latency < Duration::from_secs(1), "the write waited {latency:?}");
+}
+
+/// Known issue: journal/bugs/long-scripts-delay-planned-move.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the write waited")]
+async fn known_bug_long_scripts_that_enter_at_their_owner_delay_no_write_during_a_move() {
+    let latency = measure_write_during_move(false, false).await;
+    assert!(latency < Duration::from_secs(1), "the write waited {latency:?}");
+}
+
+/// Known issue: journal/bugs/long-scripts-delay-planned-move.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the write waited")]
+async fn known_bug_long_scripts_with_watches_delay_no_write_during_a_move() {
+    let latency = measure_write_during_move(true, true).await;
+    assert!(latency < Duration::from_secs(1), "the write waited {latency:?}");
 }
 
 #[tokio::test(start_paused = true)]

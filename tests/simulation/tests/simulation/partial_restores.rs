@@ -15,7 +15,7 @@ use tierkv_simulation::world::World;
 use tokio::time::sleep;
 
 use crate::snapshots::{assert_values, run_commands, start_cluster};
-use crate::stage::{SECOND, check_rule, create_parameters};
+use crate::stage::{SECOND, check_rule, check_scenario, create_parameters};
 
 enum CommitFault {
     FailInLastNamespace,
@@ -136,5 +136,27 @@ fn only_a_write_before_the_commit_counts_as_concurrent() {
         let expected = [(KeyOutcome::Restored, 1), (KeyOutcome::Concurrent, 1)];
         assert_eq!(summary.unwrap().key_counts, expected.into());
         assert_eq!(run_commands(&mut client, "HGET late a").await, Reply::Text("good".into()));
+    });
+}
+
+/// Known issue: journal/bugs/restore-reports-conservatively.md
+#[test]
+#[should_panic(expected = "a later write counts as concurrent")]
+fn known_bug_flushed_write_after_the_commit_does_not_count_as_concurrent() {
+    let mut parameters = Parameters { namespace_count: 1, ..create_parameters(1) };
+    parameters.node.engine.flush_log_count = 1;
+    check_scenario(parameters, |world| async move {
+        let (mut client, tool) = start_cluster(&world).await;
+        run_commands(&mut client, "HSET late a good").await;
+        let snapshot_id = tool.create_snapshot().await.unwrap();
+        run_commands(&mut client, "HSET late a bad").await;
+        let later_writes = "HSET late b 1; HSET late b 2; HSET late b 3; HSET late b 4";
+        let fault = CommitFault::Write("PING", later_writes);
+        let options = RestoreOptions { snapshot_id, ..Default::default() };
+        let summary = tool.admin.apply_restore(&options, &FaultyOwners { world, fault }).await;
+        assert_eq!(run_commands(&mut client, "HGET late a").await, Reply::Text("good".into()));
+        let key_counts = summary.unwrap().key_counts;
+        let is_concurrent = key_counts.contains_key(&KeyOutcome::Concurrent);
+        assert!(!is_concurrent, "a later write counts as concurrent");
     });
 }

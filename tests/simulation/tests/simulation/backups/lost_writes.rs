@@ -1,6 +1,7 @@
 //! Promotions after the source, or the backup, has lost writes (Z2, Z6, Z11).
 
 use tierkv_admin::{KeyOutcome, RepairOptions};
+use tierkv_format::backup::{BackupObject, Journal};
 
 use super::*;
 
@@ -283,6 +284,61 @@ fn promotion_applies_no_row_of_another_history() {
             check_promotion(&world, &[("EXISTS key", Reply::Integer(0))]).await;
         },
     );
+}
+
+/// Rolls the source back to before a copied delete of `key`, and journals a row of that key after
+/// `restart_count` restarts. Without `has_branches`, the journal is stored as release 0.3.0 writes it.
+async fn check_other_history(world: Arc<World>, restart_count: usize, has_branches: bool) {
+    let (mut client, old_objects) = save_old_copy(&world).await;
+    run_commands(&mut client, "DEL key").await;
+    run_one_pass(&world).await.unwrap();
+    let mut client = roll_back_source(&world, old_objects).await;
+    for _ in 0..10 {
+        run_commands(&mut client, "SET other 1").await;
+    }
+    for _ in 0..restart_count {
+        world.shut_down_node(0).await;
+        (client, _) = start_cluster(&world).await;
+        run_commands(&mut client, "SET other 1").await;
+    }
+    run_commands(&mut client, "HDEL key note").await;
+    for key in world.backup_backend.list_keys(JOURNAL_PREFIX).iter().filter(|_| !has_branches) {
+        let object = world.backup_backend.read_object(key).unwrap();
+        let mut journal = Journal::from_bytes(&object.bytes).unwrap();
+        journal.sections.iter_mut().for_each(|section| section.branches.clear());
+        world.backup_backend.write_object(key, journal.to_bytes());
+    }
+    if let Err(error) = promote_backup(&world).await {
+        assert!(error.to_string().contains("a repair that lost writes"), "{error:#}");
+        return;
+    }
+    let count = PromotedNode::start(&world).run_command("EXISTS key").await;
+    assert_eq!(count, Reply::Integer(0), "the promotion restored a deleted key");
+}
+
+#[test]
+fn promotion_applies_no_row_of_another_history_after_a_few_takeovers() {
+    check_scenario(create_single_namespace_parameters(), |world| {
+        check_other_history(world, 8, true)
+    });
+}
+
+/// Known issue: journal/bugs/promotion-applies-other-history.md
+#[test]
+#[should_panic(expected = "the promotion restored a deleted key")]
+fn known_bug_promotion_applies_no_row_of_another_history_after_many_takeovers() {
+    check_scenario(create_single_namespace_parameters(), |world| {
+        check_other_history(world, 17, true)
+    });
+}
+
+/// Known issue: journal/bugs/promotion-applies-other-history.md
+#[test]
+#[should_panic(expected = "the promotion restored a deleted key")]
+fn known_bug_promotion_applies_no_row_of_another_history_without_branches() {
+    check_scenario(create_single_namespace_parameters(), |world| {
+        check_other_history(world, 0, false)
+    });
 }
 
 #[test]

@@ -90,3 +90,55 @@ fn transactions_around_a_delete_in_one_batch_are_journaled_together() {
         check_promotion(&world, &expected).await;
     });
 }
+
+/// Runs a transfer to a row with `padding_bytes` more, between two groups of `other_count` transactions
+/// of another slot. The node keeps 1 MiB of their rows.
+async fn check_transfer_is_whole(world: Arc<World>, padding_bytes: usize, other_count: usize) {
+    let mut client = create_accounts(&world).await;
+    run_commands(&mut client, &format!("HSET {{a}}credit padding {:0padding_bytes$}", 0)).await;
+    run_one_pass(&world).await.unwrap();
+    for group in 0..2 {
+        for index in 0..other_count {
+            let rows = (0..2).map(|row| format!(" {{b}}{group}:{index}:{row} {:03000}", 0));
+            run_commands(&mut client, &format!("MSET{}", String::from_iter(rows))).await;
+        }
+        if group == 0 {
+            run_commands(&mut client, TRANSFER).await;
+        }
+    }
+    run_commands(&mut client, "HDEL {a}debit note").await;
+    let mut node = check_promotion(&world, &[("HGET {a}debit sum", create_text("70"))]).await;
+    let credit = node.run_command("HGET {a}credit sum").await;
+    assert_eq!(credit, create_text("130"), "the promotion split a transaction");
+}
+
+fn create_small_queue_parameters() -> Parameters {
+    let mut parameters = Parameters { namespace_count: 1, ..create_parameters(1) };
+    parameters.node.engine.write_queue_bytes = 16 << 20;
+    parameters
+}
+
+#[test]
+fn promotion_keeps_a_transaction_whole_within_the_limits_of_its_rows() {
+    check_scenario(create_small_queue_parameters(), |world| {
+        check_transfer_is_whole(world, 7000, 5)
+    });
+}
+
+/// Known issue: journal/bugs/promotion-splits-transaction.md
+#[test]
+#[should_panic(expected = "the promotion split a transaction")]
+fn known_bug_promotion_keeps_a_transaction_with_a_large_row_whole() {
+    check_scenario(create_small_queue_parameters(), |world| {
+        check_transfer_is_whole(world, 9000, 5)
+    });
+}
+
+/// Known issue: journal/bugs/promotion-splits-transaction.md
+#[test]
+#[should_panic(expected = "the promotion split a transaction")]
+fn known_bug_promotion_keeps_one_of_many_transactions_whole() {
+    check_scenario(create_small_queue_parameters(), |world| {
+        check_transfer_is_whole(world, 7000, 200)
+    });
+}
