@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from deployment import Deployment, check_promise, holds_within
-from tools.launcher import HOST
+from tools.launcher import HOST, wait_until
 
 
 def check_writes_resume(
@@ -98,11 +98,21 @@ def test_known_bug_writes_continue_while_a_replica_and_its_witnesses_are_silent(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     deployment.create_cluster(3, 12, standby_interval="30s" if has_trigger else "0s")
+
+    def try_start_outage() -> bool:
+        """Without the store, no node can end a term between the two pauses."""
+        deployment.set_store_faults({"fault": "unavailable"})
+        reasons = [each["unprotected_reason"] for each in deployment.list_namespaces(0)]
+        if has_trigger and None not in reasons:
+            deployment.set_store_faults()
+            time.sleep(2)
+            return False
+        return True
+
     if has_trigger:
         deployment.wait_for_replicas()
+    wait_until(try_start_outage, "a replica of a namespace of node 0")
     tags = deployment.list_tags([0])
-    # Without the store, no node can end a term between the two pauses.
-    deployment.set_store_faults({"fault": "unavailable"})
     for index in (1, 2):
         deployment.nodes[index].send_signal(signal.SIGSTOP)
     deployment.set_store_faults()

@@ -79,7 +79,7 @@ def test_known_bug_asyncio_cluster_client_repeats_no_answered_write(
 def test_known_bug_health_check_keeps_its_watch_in_a_crash_of_the_owner(
     deployment: Deployment, has_trigger: bool
 ) -> None:
-    deployment.create_cluster()
+    deployment.create_cluster(write_timeout="30s")
     deployment.retry_commands([("SET", "key", "deleted")])
     name = None if has_trigger else "tierkv-watch"
     with redis.Redis(
@@ -105,6 +105,7 @@ def test_known_bug_repeated_read_keeps_its_watch_if_no_running_node_saw_the_loss
     deployment: Deployment, has_trigger: bool
 ) -> None:
     name = None if has_trigger else "tierkv-watch"
+    deployment.configure_nodes(write_timeout="30s")
     client = create_cluster_client(deployment, deployment.shard_ports[0], name)
     pipeline = client.pipeline(transaction=True)
     pipeline.watch("{a}card")

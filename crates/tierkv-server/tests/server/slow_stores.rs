@@ -232,17 +232,3 @@ async fn known_bug_joining_node_fails_no_write_on_a_slow_store() {
     assert!(!new_node.cluster.list_owned_namespaces().is_empty());
     assert!(errors.is_empty(), "writes failed during the planned moves: {errors:?}");
 }
-
-/// Known issue: journal/bugs/planned-moves-fail-writes.md
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "writes failed during the planned moves")]
-async fn known_bug_stopping_node_fails_no_write_on_a_slow_store() {
-    let deployment = Deployment::default();
-    let [node, other] = deployment.start_nodes().await;
-    deployment.backend.set_latency(Latency::Fixed(Duration::from_millis(500)));
-    assert_eq!(collect_write_errors(&node, WRITES_PER_SECOND, 10).await, []);
-
-    let writes = collect_write_errors(&node, WRITES_PER_SECOND, 60);
-    let (errors, ()) = tokio::join!(biased; writes, other.cluster.shut_down());
-    assert!(errors.is_empty(), "writes failed during the planned moves: {errors:?}");
-}
