@@ -3,7 +3,7 @@
 - ID: K2, f-server-1, f-server-2, f-server-3, f-server-4
 - State: partly fixed
 - Found by: the project's fault runs
-- Test: `write_whose_fin_is_lost_does_not_undo_a_delete_with_tls` and `transaction_whose_fin_is_lost_does_not_undo_a_delete` in `crates/tierkv-server/tests/server/delayed_writes.rs`. Behind a proxy: `delete_holds.rs` and `tests/clients/test_haproxy.py`. Expected to fail: `known_bug_lone_write_whose_fin_is_lost_does_not_undo_a_delete_without_tls` in `hidden_closes.rs`, and `known_bug_write_whose_close_is_hidden_does_not_undo_a_delete` in `abandoned_writes.rs`
+- Test: `write_whose_fin_is_lost_does_not_undo_a_delete_with_tls` and `transaction_whose_fin_is_lost_does_not_undo_a_delete` in `crates/tierkv-server/tests/server/delayed_writes.rs`. Behind a proxy: `delete_holds.rs` and `tests/clients/test_haproxy.py`. Expected to fail: `known_bug_lone_write_whose_fin_is_lost_does_not_undo_a_delete_without_tls` and the two `known_bug_*_waits_for_the_acknowledgement_of_*` in `hidden_closes.rs`, and `known_bug_write_whose_close_is_hidden_does_not_undo_a_delete` in `abandoned_writes.rs`
 
 ## Symptom
 

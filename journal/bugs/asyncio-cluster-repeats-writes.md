@@ -3,7 +3,7 @@
 - ID: t-clients-9
 - State: no fix exists
 - Found by: an independent model tester of the clients
-- Test: `test_asyncio_pipeline_repeats_no_answered_write` in `tests/clients/test_call_order.py`; `test_the_asyncio_cluster_client_of_redis_py_7_repeats_an_answered_write` in `tests/clients/test_client_limits.py`, with the same result on one Valkey
+- Test: `test_asyncio_pipeline_repeats_no_answered_write` in `tests/clients/test_call_order.py`; `test_the_asyncio_cluster_client_of_redis_py_7_repeats_an_answered_write` in `tests/clients/test_client_limits.py`, with the same result on one Valkey; the expected failure `test_known_bug_asyncio_cluster_client_repeats_no_answered_write` in `tests/known_bugs/test_libraries.py`
 
 ## Symptom
 

@@ -3,7 +3,7 @@
 - ID: 0.3/N42
 - State: partly fixed
 - Found by: a review of the manual and the journal
-- Test: `third_node_relays_the_commands_of_a_broken_path` and the expected failure `known_bug_third_node_relays_a_path_that_loses_only_data` in `crates/tierkv-server/tests/server/peer_links.rs`; `tests/known_bugs/test_failovers.py`
+- Test: `third_node_relays_the_commands_of_a_broken_path` and the expected failures `known_bug_third_node_relays_a_path_that_loses_only_data`, `known_bug_third_node_relays_the_feed_of_a_replica` and `known_bug_cluster_of_two_serves_the_commands_of_a_broken_path` in `crates/tierkv-server/tests/server/peer_links.rs`; `tests/known_bugs/test_failovers.py`
 
 ## Symptom
 

@@ -3,7 +3,7 @@
 - ID: 0.3/N28
 - State: partly fixed; not yet run on 40 nodes
 - Found by: the cold-start scenario
-- Test: `reads_that_wait_for_a_takeover_are_not_all_repeated`, `finished_command_before_a_fetch_does_not_extend_its_deadline` and `delay_of_the_entry_node_does_not_extend_the_deadline_of_a_fetch` in `crates/tierkv-server/tests/server/read_deadlines.rs`
+- Test: `reads_that_wait_for_a_takeover_are_not_all_repeated`, `finished_command_before_a_fetch_does_not_extend_its_deadline` and `delay_of_the_entry_node_does_not_extend_the_deadline_of_a_fetch` in `crates/tierkv-server/tests/server/read_deadlines.rs`; the expected failure `known_bug_deep_pipeline_fails_in_time_on_a_node_that_lacks_cpu_time` in that file
 
 ## Symptom
 

@@ -3,7 +3,7 @@
 - ID: K15
 - State: partly fixed
 - Found by: the cold-start scenario
-- Test: `cold_start_finishes_under_a_low_cap_on_log_downloads` and `cold_start_of_four_nodes_finishes_under_one_low_cap` in `crates/tierkv-cluster/tests/cluster/throttling.rs`; `crates/tierkv-server/tests/server/read_deadlines.rs`
+- Test: `cold_start_finishes_under_a_low_cap_on_log_downloads` and `cold_start_of_four_nodes_finishes_under_one_low_cap` in `crates/tierkv-cluster/tests/cluster/throttling.rs`; `crates/tierkv-server/tests/server/read_deadlines.rs`; for late reads without CPU time, the expected failure `known_bug_deep_pipeline_fails_in_time_on_a_node_that_lacks_cpu_time` in that file
 
 ## Symptom
 

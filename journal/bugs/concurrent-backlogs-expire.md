@@ -3,7 +3,7 @@
 - ID: 0.3/gate-check-1
 - State: partly fixed; a side effect of the fix of [contended backlogs](contended-backlog-is-slow-or-refused.md)
 - Found by: an independent model tester of the fixes
-- Test: `closed_window_renews_the_timeout_during_a_check` and `check_of_a_drained_backlog_renews_the_timeout_unless_it_finds_a_close` in `crates/tierkv-server/src/connection/arrivals_tests.rs`; `check_reads_a_full_receive_buffer_within_a_reservation` in `backlog_check.rs` beside it
+- Test: `closed_window_renews_the_timeout_during_a_check` and `check_of_a_drained_backlog_renews_the_timeout_unless_it_finds_a_close` in `crates/tierkv-server/src/connection/arrivals_tests.rs`; `check_reads_a_full_receive_buffer_within_a_reservation` in `backlog_check.rs` beside it; the expected failure `known_bug_concurrent_pipelines_of_the_same_keys_do_not_expire` in `crates/tierkv-server/tests/server/flow_control.rs`
 
 ## Symptom
 
@@ -25,7 +25,9 @@ Five to seven clients then still failed in 4 of 4 runs. A trace showed three fur
 | The kernel held over 30 MB, and opened its window only after most was read. The check read 16 MB/s, and copied its buffer for each MiB | The reads and the buffer grow by a quarter |
 | Once the checks had read the whole pipeline, further ones renewed no deadline | They do, unless they find a close |
 
-With a test build and all processes on four busy cores, 6 of 7 runs of six or seven clients then passed. In the other, behind the shipped balancer, one of seven pipelines expired; that is not traced, and has no expected failure. On simulated time, 21 workloads of 5 to 20 such pipelines, with up to 45 ms for each pass over the node's tasks, all passed. A node [with far less CPU time](writes-fail-without-cpu-time.md) still fails pipelines, also of different keys.
+With a test build and all processes on four busy cores, 6 of 7 runs of six or seven clients then passed. In the other, behind the shipped balancer, one of seven pipelines expired; that is not traced. On simulated time, 21 workloads of 5 to 20 such pipelines, with up to 45 ms for each pass over the node's tasks, all passed. A node [with far less CPU time](writes-fail-without-cpu-time.md) still fails pipelines, also of different keys.
+
+The expected failure gets the same error with seven pipelines of 100,000 writes, 15 ms for each pass, and client buffers of 128 MiB. With different keys they passed, as did pipelines of twice that length with 256 MiB. So its cause is probably [the memory for the checks](slow-contended-backlog-exhausts-buffers.md), and may differ from that of the real run.
 
 ## Cost
 

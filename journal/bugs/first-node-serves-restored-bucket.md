@@ -3,7 +3,7 @@
 - ID: 0.3/cluster-1, 0.3/cluster-2, 0.3/guard-check-1, 0.3/guard-check-2
 - State: partly fixed; no fix exists for the time before a node that remembers has started
 - Found by: an independent model tester
-- Test: `owner_of_an_old_copy_stops_once_a_node_that_remembers_has_started`, `nodes_that_start_together_refuse_an_old_copy_whose_sequences_have_advanced` and `replicas_of_an_old_copy_stop_with_their_owners` in `crates/tierkv-cluster/tests/cluster/rollback.rs`; `new_node_whose_directory_has_served_a_test_copy_starts_only_once_that_is_empty` in `crates/tierkv/tests/process/rollback_guard.rs`; `tests/known_bugs/test_rollbacks.py`; the model `rollbacks`
+- Test: `owner_of_an_old_copy_stops_once_a_node_that_remembers_has_started`, `nodes_that_start_together_refuse_an_old_copy_whose_sequences_have_advanced`, `replicas_of_an_old_copy_stop_with_their_owners` and the expected failure `known_bug_node_with_a_new_disk_refuses_an_old_copy_before_its_peers_start` in `crates/tierkv-cluster/tests/cluster/rollback.rs`; `new_node_whose_directory_has_served_a_test_copy_starts_only_once_that_is_empty` in `crates/tierkv/tests/process/rollback_guard.rs`; `tests/known_bugs/test_rollbacks.py`; the model `rollbacks`
 
 ## Symptom
 

@@ -3,7 +3,7 @@
 - ID: 0.3/clients2-4
 - State: partly fixed, while the node has memory to spare
 - Found by: an independent model tester of client libraries
-- Test: `half_closed_backlog_replaces_no_later_write`, and the expected failure `known_bug_half_closed_backlog_replaces_no_later_write_with_small_client_buffers`, in `crates/tierkv-server/tests/server/abandoned_backlogs.rs`
+- Test: `half_closed_backlog_replaces_no_later_write`, and the expected failures `known_bug_half_closed_backlog_replaces_no_later_write_with_small_client_buffers` and `known_bug_half_closed_backlog_of_an_unknown_library_replaces_no_later_write`, in `crates/tierkv-server/tests/server/abandoned_backlogs.rs`
 
 ## Symptom
 

@@ -3,7 +3,7 @@
 - ID: t-clients-5, g-server-2, g-server-3
 - State: partly fixed
 - Found by: an independent model tester of the clients
-- Test: `test_a_health_check_keeps_a_key_deleted` and `test_an_undeclared_client_keeps_a_key_deleted` in `tests/clients/test_watches.py`; `test_an_undeclared_watch_is_lost_with_the_only_node_that_knew_it` in `tests/clients/test_client_limits.py`, with the same result on one Valkey
+- Test: `test_a_health_check_keeps_a_key_deleted` and `test_an_undeclared_client_keeps_a_key_deleted` in `tests/clients/test_watches.py`; `test_an_undeclared_watch_is_lost_with_the_only_node_that_knew_it` in `tests/clients/test_client_limits.py`, with the same result on one Valkey; the expected failure `test_known_bug_health_check_keeps_its_watch_in_a_crash_of_the_owner` in `tests/known_bugs/test_libraries.py`
 
 ## Symptom
 

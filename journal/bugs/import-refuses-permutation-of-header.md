@@ -3,7 +3,7 @@
 - ID: q-tools-3
 - State: open
 - Found by: an independent model tester of the operator's tools
-- Test: `permutation_of_the_header_is_imported_only_with_its_option` in `crates/tierkv/tests/process/bulk/text_files.rs`
+- Test: `permutation_of_the_header_is_imported_only_with_its_option` in `crates/tierkv/tests/process/bulk/text_files.rs`; the expected failure `test_known_bug_import_accepts_a_row_that_is_a_permutation_of_its_header` in `tests/known_bugs/test_imports.py`
 
 ## Symptom
 

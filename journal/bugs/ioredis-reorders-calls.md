@@ -3,7 +3,7 @@
 - ID: ioredis-order-1
 - State: no fix exists
 - Found by: a developer, from the lead of an independent model tester of the clients
-- Test: `test_concurrent_ioredis_calls_keep_their_order` in `tests/clients/test_call_order.py`; `test_the_ioredis_cluster_client_resends_a_call_after_a_later_one` in `tests/clients/test_client_limits.py`, with the same result on one Valkey
+- Test: `test_concurrent_ioredis_calls_keep_their_order` in `tests/clients/test_call_order.py`; `test_the_ioredis_cluster_client_resends_a_call_after_a_later_one` in `tests/clients/test_client_limits.py`, with the same result on one Valkey; the expected failure `test_known_bug_resent_call_of_ioredis_keeps_its_order` in `tests/known_bugs/test_libraries.py`
 
 ## Symptom
 

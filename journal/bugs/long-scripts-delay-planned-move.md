@@ -3,7 +3,7 @@
 - ID: 0.3/clients3-6
 - State: partly fixed
 - Found by: an independent model tester of the clients
-- Test: `waiting_long_scripts_move_with_their_namespace` in `crates/tierkv-server/tests/server/read_only_scripts.rs`
+- Test: `waiting_long_scripts_move_with_their_namespace`, `forwarded_long_scripts_delay_no_write_during_a_move`, `long_script_that_enters_at_its_owner_delays_a_move_only_until_it_has_run` and the expected failures `known_bug_long_scripts_*_delay_no_write_during_a_move` in `crates/tierkv-server/tests/server/read_only_scripts.rs`
 
 ## Symptom
 

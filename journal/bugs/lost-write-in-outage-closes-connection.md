@@ -31,4 +31,4 @@ Eight bytes and one clock reading for each forwarded write.
 
 The order of such a write now rests on the boot clock, as `node forget` does. If a hypervisor hides a suspension, the write can start after a later one, in the moment before the resumed owner learns that it was declared failed. The close did not prevent that either; it only made no statement.
 So can a jump of the entry node's clocks. Both are [partly fixed](clock-fault-reorders-indeterminate-write.md).
-An owner of 0.3.0 knows no expiry, so a lost write to it still closes the connection. The first version answered there too, and an independent model tester made a `SET` follow a `DEL` on such an owner with a longer `write_timeout` (0.3/forward-check-1). No test of the project runs that release's nodes.
+An owner of 0.3.0 knows no expiry, so a lost write to it still closes the connection. The first version answered there too, and an independent model tester made a `SET` follow a `DEL` on such an owner with a longer `write_timeout` (0.3/forward-check-1). `write_to_an_owner_without_expiries_waits_for_its_response` and `unsettled_write_to_an_owner_without_expiries_closes_its_connection` test the entry node's side, with an owner whose registration lacks the feature. No test of the project runs that release's nodes.

@@ -3,7 +3,7 @@
 - ID: 0.3/N9
 - State: no fix exists
 - Found by: a review of the manual and the journal
-- Test: the expected failure `test_known_bug_collection_that_a_trim_empties_in_a_migration_counts_as_trimmed` in `tests/known_bugs/test_imports.py`
+- Test: the expected failures `test_known_bug_collection_that_a_trim_empties_in_a_migration_counts_as_trimmed` and `test_known_bug_export_of_an_unverifiable_history_keeps_a_row_that_followed_its_erasure` in `tests/known_bugs/test_imports.py`
 
 ## Symptom
 

@@ -3,7 +3,7 @@
 - ID: K10
 - State: no fix exists
 - Found by: the project's own tests of client libraries
-- Test: `test_the_node_redis_cluster_client_reorders_concurrent_calls` in `tests/clients/test_client_limits.py`, with the same result on one Valkey
+- Test: `test_the_node_redis_cluster_client_reorders_concurrent_calls` in `tests/clients/test_client_limits.py`, with the same result on one Valkey; the expected failure `test_known_bug_concurrent_calls_of_node_redis_keep_their_order` in `tests/known_bugs/test_libraries.py`
 
 ## Symptom
 

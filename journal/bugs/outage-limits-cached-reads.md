@@ -3,7 +3,7 @@
 - ID: 0.3/N41
 - State: no fix exists
 - Found by: a review of the guarantees against the requirements
-- Test: `read_that_waits_for_a_queued_renewal_fails_no_cached_read` in `crates/tierkv-server/tests/server/proxy_deadlines.rs`; `crates/tierkv-cluster/tests/cluster/forgetting.rs`
+- Test: `read_that_waits_for_a_queued_renewal_fails_no_cached_read` and the expected failure `known_bug_read_of_a_key_with_a_queued_renewal_succeeds_in_an_outage` in `crates/tierkv-server/tests/server/proxy_deadlines.rs`; the expected failures `known_bug_cached_reads_continue_beyond_the_limit` in `crates/tierkv-cluster/tests/cluster/forgetting.rs` and `test_known_bug_node_that_starts_in_an_outage_serves_its_cached_rows` in `tests/known_bugs/test_outages.py`
 
 ## Symptom
 

@@ -3,7 +3,7 @@
 - ID: 0.3/history-4, 0.3/clients-13
 - State: fixed, unless the balancer pauses between a request and its close
 - Found by: two independent model testers
-- Test: `write_after_a_long_idle_time_replaces_no_later_write` in `crates/tierkv-server/tests/server/delete_holds.rs`
+- Test: `write_after_a_long_idle_time_replaces_no_later_write` and the expected failure `known_bug_write_whose_close_follows_its_hold_replaces_no_later_write` in `crates/tierkv-server/tests/server/delete_holds.rs`
 
 ## Symptom
 

@@ -29,4 +29,8 @@ The check has allowed a fifth above the limit since it was written. That is the 
 A connection's limits now tighten once seven eighths of the buffers are used, which leaves room for the steps that have started. That test passed again, unchanged.
 
 It then failed on further builds, and a trace of the reservations showed why. A command of about 600 slots waited for room for its queue only, but also took its credit and a stream on its own node: 645 kB in all. The streams of other entry nodes came on top.
-It now waits for 1.5 kB for each slot, up to half of the buffers. The test's peak is then 11% above the limit. On a node with scarce buffers, such a command waits or gets `OOM` sooner.
+It now waits for 1.5 kB for each slot, up to half of the buffers. The test's peak is then 11% above the limit.
+
+## Cost
+
+Connections get their tighter limits at seven eighths of `client_buffer_limit`, instead of at the limit. On a node with scarce buffers, a command of many slots waits or gets `OOM` sooner. The effect on throughput was not measured.

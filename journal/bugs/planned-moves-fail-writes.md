@@ -9,7 +9,7 @@
 
 [A rolling restart](../fleet.md#faults-on-the-direct-port) failed 121 writes, all at one generator that lacked CPU time. During growth from 3 to 40 nodes, 52 writes got `TRYAGAIN`.
 
-The test gets the same error when a node joins while each store request takes 500 ms. No write fails before the join, or with 300 ms. No test shows the rolling restart's failures.
+The test gets the same error when a node joins while each store request takes 500 ms. No write fails before the join, or with 300 ms. No test shows the rolling restart's failures: the stop of one of two nodes failed no write with store requests of 500 to 700 ms, and with 800 ms writes failed before it.
 
 ## Cause
 

@@ -1,9 +1,9 @@
 # After a rollback, a promotion mixed the rows of two histories
 
 - ID: 0.3/tools3-1, 0.3/tools3-3
-- State: fixed
+- State: partly fixed
 - Found by: an independent model tester of the operator's tools
-- Test: `pass_that_is_paused_across_a_rollback_keeps_the_copy`, `pass_that_cannot_read_the_journal_after_a_rollback_keeps_the_copy` and `promotion_applies_no_row_of_another_history` in `tests/simulation/tests/simulation/backups/lost_writes.rs`
+- Test: `pass_that_is_paused_across_a_rollback_keeps_the_copy`, `pass_that_cannot_read_the_journal_after_a_rollback_keeps_the_copy` and `promotion_applies_no_row_of_another_history` in `tests/simulation/tests/simulation/backups/lost_writes.rs`; the expected failures `known_bug_promotion_applies_no_row_of_another_history_*` in that file
 
 ## Symptom
 

@@ -3,7 +3,7 @@
 - ID: 0.3/tools2-3, 0.3/journal-check-1, 0.3/journal-check-3, 0.3/journal-check-4, 0.3/journal-check-5
 - State: partly fixed
 - Found by: an independent model tester of the operator's tools
-- Test: `tests/simulation/tests/simulation/backups/transactions.rs`; `test_promotion_applies_no_transaction_in_part` and the expected failure `test_known_bug_promotion_applies_no_transaction_of_a_former_owner_in_part` in `tests/known_bugs/test_backups.py`
+- Test: `tests/simulation/tests/simulation/backups/transactions.rs`, with the expected failures `known_bug_promotion_keeps_*_whole`; `test_promotion_applies_no_transaction_in_part` and the expected failure `test_known_bug_promotion_applies_no_transaction_of_a_former_owner_in_part` in `tests/known_bugs/test_backups.py`
 
 ## Symptom
 

@@ -3,7 +3,7 @@
 - ID: N17
 - State: partly fixed
 - Found by: a review of the manual
-- Test: `test_long_read_only_script_does_not_block_its_event_loop` in `tests/known_bugs/test_work_limits.py`, and `only_long_scripts_leave_the_event_loop`, `long_script_in_a_watched_transaction_leaves_the_event_loop` and the expected failure `known_bug_long_script_with_changing_keys_leaves_the_event_loop` in `crates/tierkv-server/tests/server/read_only_scripts.rs`
+- Test: `test_long_read_only_script_does_not_block_its_event_loop` in `tests/known_bugs/test_work_limits.py`, and `only_long_scripts_leave_the_event_loop`, `long_script_in_a_watched_transaction_leaves_the_event_loop`, `long_script_reads_its_rows_only_once_it_has_a_thread` and the expected failures `known_bug_long_script_with_changing_keys_leaves_the_event_loop` and `known_bug_long_script_leaves_the_event_loop_while_the_time_is_disputed` in `crates/tierkv-server/tests/server/read_only_scripts.rs`
 
 ## Symptom
 

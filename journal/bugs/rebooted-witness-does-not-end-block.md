@@ -3,7 +3,7 @@
 - ID: 0.3/cluster-15, 0.3/N27, 0.3/failover-check-4
 - State: partly fixed
 - Found by: an independent model tester
-- Test: `replacements_take_over_once_the_leases_of_their_former_processes_have_ended` in `crates/tierkv-cluster/tests/cluster/former_processes.rs`; `SupersededWithoutWait` in the model `forgetting`; the expected failure `test_known_bug_rebooted_witness_ends_a_block_with_presume_exit` in `tests/known_bugs/test_failovers.py`
+- Test: `replacements_take_over_once_the_leases_of_their_former_processes_have_ended` in `crates/tierkv-cluster/tests/cluster/former_processes.rs`; `SupersededWithoutWait` in the model `forgetting`; the expected failures `test_known_bug_rebooted_witness_ends_a_block_with_presume_exit` and `test_known_bug_writes_continue_while_a_replica_and_its_witnesses_are_silent` in `tests/known_bugs/test_failovers.py`
 
 ## Symptom
 

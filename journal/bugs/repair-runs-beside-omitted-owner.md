@@ -1,9 +1,9 @@
 # `repair` ran beside a cut-off owner, which then returned a deleted key
 
 - ID: 0.3/tools3-5
-- State: fixed
+- State: partly fixed
 - Found by: an independent model tester of the operator's tools
-- Test: `stop_check_refuses_a_rebuilt_registration_while_a_head_is_unreadable` in `crates/tierkv-cluster/tests/cluster/forgetting.rs`
+- Test: `stop_check_refuses_a_rebuilt_registration_while_a_head_is_unreadable` in `crates/tierkv-cluster/tests/cluster/forgetting.rs`; the expected failures `known_bug_stop_check_refuses_*` in that file
 
 ## Symptom
 

@@ -3,7 +3,7 @@
 - ID: test-scan-4
 - State: partly fixed
 - Found by: an independent model tester of the fixes
-- Test: `redis_py_gets_no_redirect_of_a_watched_slot_until_its_next_watch` in `crates/tierkv-server/tests/server/libraries.rs`; `test_an_undeclared_client_keeps_a_key_deleted` in `tests/clients/test_watches.py`
+- Test: `redis_py_gets_no_redirect_of_a_watched_slot_until_its_next_watch` in `crates/tierkv-server/tests/server/libraries.rs`; `test_an_undeclared_client_keeps_a_key_deleted` in `tests/clients/test_watches.py`; the expected failure `test_known_bug_repeated_read_keeps_its_watch_if_no_running_node_saw_the_loss` in `tests/known_bugs/test_libraries.py`
 
 ## Symptom
 

@@ -3,7 +3,7 @@
 - ID: 0.3/N39, 0.3/N44
 - State: partly fixed; no fix exists for the keys that a restore leaves
 - Found by: a review of the manual and the journal
-- Test: `only_a_write_before_the_commit_counts_as_concurrent` in `tests/simulation/tests/simulation/partial_restores.rs`; `stream_that_changes_between_slow_reads_is_no_maintenance_error` in `streams.rs` beside it; the expected failure `test_known_bug_restore_undoes_the_overwrite_of_a_key_that_later_gets_a_moved_member` in `tests/known_bugs/test_restores.py`
+- Test: `only_a_write_before_the_commit_counts_as_concurrent` and the expected failure `known_bug_flushed_write_after_the_commit_does_not_count_as_concurrent` in `tests/simulation/tests/simulation/partial_restores.rs`; `stream_that_changes_between_slow_reads_is_no_maintenance_error` in `streams.rs` beside it; the expected failures `test_known_bug_restore_undoes_*` and `test_known_bug_killed_snapshot_command_leaves_no_unusable_snapshot` in `tests/known_bugs/test_restores.py`
 
 ## Symptom
 

@@ -3,7 +3,7 @@
 - ID: operator-8, tiers-2, 0.3/N35, 0.3/second-check-2
 - State: partly fixed
 - Found by: an independent model tester of the operator's tools
-- Test: `node_that_has_served_a_copy_does_not_block_the_running_original`, `node_that_returns_from_a_copy_refuses_an_original_that_was_stopped`, `node_refuses_an_outdated_copy_of_a_running_cluster` and the expected failures `known_bug_node_that_has_served_a_copy_*` in `crates/tierkv-cluster/tests/cluster/rollback.rs`; the model `copy tests`
+- Test: `node_that_has_served_a_copy_does_not_block_the_running_original`, `node_that_returns_from_a_copy_refuses_an_original_that_was_stopped`, `node_refuses_an_outdated_copy_of_a_running_cluster` and the expected failures `known_bug_node_that_has_served_a_copy_*` and `known_bug_node_of_the_original_stops_an_older_copy_*` in `crates/tierkv-cluster/tests/cluster/rollback.rs`; the model `copy tests`
 
 ## Symptom
 

@@ -142,6 +142,18 @@ async fn nodes_that_start_together_refuse_an_old_copy_whose_sequences_have_advan
     assert_eq!(cluster.count_takeovers(), 0);
 }
 
+/// Known issue: journal/bugs/first-node-serves-restored-bucket.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "deleted keys are served")]
+async fn known_bug_node_with_a_new_disk_refuses_an_old_copy_before_its_peers_start() {
+    let (cluster, backup) = delete_keys_after_backup(3).await;
+    cluster.restore_bucket(backup);
+    cluster.remove_disk(2);
+    cluster.start_node(2).await;
+    sleep(20 * SECOND).await;
+    assert!(!is_any_key_served(&cluster, 2).await, "deleted keys are served");
+}
+
 #[cfg(debug_assertions)]
 #[tokio::test(start_paused = true)]
 async fn old_copy_stays_served_without_the_check_of_remembered_commits() {
