@@ -3,6 +3,8 @@
 import signal
 import time
 
+import pytest
+
 from connection import Command, ErrorReply, list_errors
 from deployment import Deployment, check_promise, holds_within
 
