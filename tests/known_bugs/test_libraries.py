@@ -105,7 +105,7 @@ def test_known_bug_repeated_read_keeps_its_watch_if_no_running_node_saw_the_loss
     deployment: Deployment, has_trigger: bool
 ) -> None:
     name = None if has_trigger else "tierkv-watch"
-    deployment.configure_nodes(write_timeout="30s")
+    deployment.configure_nodes(write_timeout="10s")
     client = create_cluster_client(deployment, deployment.shard_ports[0], name)
     pipeline = client.pipeline(transaction=True)
     pipeline.watch("{a}card")
