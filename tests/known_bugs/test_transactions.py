@@ -9,6 +9,7 @@ from contextlib import closing, suppress
 import pytest
 import redis
 
+import tierkv
 from closing_proxy import ClosingProxy
 from deployment import Deployment, check_promise
 from tools.launcher import HOST
@@ -171,3 +172,26 @@ def test_committed_transaction_is_no_lost_watch(deployment: Deployment, has_trig
     except redis.RedisError as error:
         check_promise("NOWATCH" not in str(error), "an unrelated transaction got NOWATCH")
         raise
+
+
+def test_once_keeps_its_element_if_a_watched_transaction_waits(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    deployment.configure_nodes([0], direct_writes="true")
+    other = deployment.create_cluster()
+    with redis.Redis(HOST, deployment.ports[0]) as client, client.pipeline() as pipeline:
+        pipeline.execute_command("WATCH", "{tag}balance")
+        time.sleep(1)
+        if has_trigger:
+            # The next write of that key on an idle connection is held.
+            other.run_checked(("DEL", "{tag}counter"))
+        pipeline.multi()
+        pipeline.execute_command("ONCE", "{tag}balance", tierkv.create_request_id())
+        pipeline.incrby("{tag}balance", 5)
+        pipeline.incr("{tag}counter")
+        replies: object
+        try:
+            replies = pipeline.execute()[1:]
+        except redis.ResponseError as error:
+            replies = error
+    check_promise(replies == [5, 1], f"the transaction returned {replies!r}")

@@ -192,7 +192,8 @@ impl Session {
             };
         let mut transaction = self.transaction.take().expect("a transaction is open");
         let has_watch = watched_slot.is_some() || proxy_watch.is_some();
-        transaction.script.needs_once_element = transaction.script.once.is_some()
+        // When a blocked EXEC runs again, its watches have moved into the script.
+        transaction.script.needs_once_element |= transaction.script.once.is_some()
             && self.needs_once_element(&transaction.script, has_watch);
         let mut missing_watch = self.find_missing_watch(&transaction.script, transaction.slot);
         self.record_exec();
