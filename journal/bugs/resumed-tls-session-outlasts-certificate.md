@@ -19,4 +19,4 @@ With `tls_client_ca`, a node stores no session and sends no ticket. The peer por
 
 ## Cost
 
-With client certificates, each connection needs a full handshake.
+With client certificates, each connection needs a full handshake. On TLS 1.3, a client without `TCP_NODELAY` got its first reply after 50 ms instead of 10, presumably because no ticket acknowledges its handshake.

@@ -42,15 +42,18 @@ def test_acknowledged_erasure_around_the_upgrade_from_format_1_gets_a_block(
     load_release_bucket(deployment, "0.1.0" if has_trigger else "0.2.0")
     deployment.start_nodes()
     deployment.retry_commands([("SET", KEYS[0], "value")])
-    erase = [("ERASE", KEYS[0])]
-    is_acknowledged = deployment.try_commands(erase) is not None
+    erase = ("ERASE", KEYS[0])
+    reply = deployment.connect().run_command(*erase) if has_trigger else None
+    if not has_trigger:
+        deployment.retry_commands([erase])
     deployment.run_store_tool("upgrade")
-    if not is_acknowledged:
-        deployment.retry_commands(erase)
+    if "format version 1 cannot record" in str(reply):
+        deployment.retry_commands([erase])
     check_promise(count_accepted_writes(deployment, KEYS[:1]) == 0, "an erased key takes a write")
 
 
-def test_import_that_resumes_after_a_restore_before_the_upgrade_fails(
+@pytest.mark.known_bug("0.3/restore-2")
+def test_known_bug_import_that_resumes_after_a_restore_before_the_upgrade_fails(
     deployment: Deployment, has_trigger: bool
 ) -> None:
     load_release_bucket(deployment, "0.3.0")

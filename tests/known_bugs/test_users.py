@@ -59,8 +59,8 @@ def test_writer_cannot_import_a_key_whose_erase_a_repair_has_dropped(
     check_promise(not holds_within(import_key, 10), "the role write restored the erased key")
 
 
-def is_erased_after_new_prefix(deployment: Deployment, has_trigger: bool, user: str) -> bool:
-    """Add an erase prefix, and return whether a `DEL` of `user` through node 1 erases its key."""
+def delete_after_new_prefix(deployment: Deployment, has_trigger: bool, user: str) -> str:
+    """Add an erase prefix, and delete as `user` through node 1. Return "erased" or the replies."""
     deployment.enable_firewall()
     deployment.write_users("allow_erase = false")
     deployment.configure_nodes([1], entry_only="true", audit_log=deployment.directory / "audit.log")
@@ -71,29 +71,34 @@ def is_erased_after_new_prefix(deployment: Deployment, has_trigger: bool, user: 
     flags = [*deployment.store_flags, "--erase-prefixes", "card:"]
     deployment.spawn("configure", [deployment.binary, "configure", *flags])
 
+    replies: list[object] = []
+
     def is_erased_by_delete(connection: Connection, key: str) -> bool:
-        connection.run_command("DEL", key)
+        replies.append(connection.run_command("DEL", key))
         return bool(admin.run_command("SET", key, 1).startswith("ERASED"))
 
     wait_until(lambda: is_erased_by_delete(admin, "card:1"), "the new prefix on node 0")
     if not has_trigger:
         time.sleep(3)
     writer = deployment.connect(1, user)
-    return holds_within(lambda: is_erased_by_delete(writer, "card:2"), 10)
+    replies.clear()
+    is_erased = holds_within(lambda: is_erased_by_delete(writer, "card:2"), 10)
+    return "erased" if is_erased else str(replies)
 
 
 def test_delete_needs_allow_erase_while_an_erase_prefix_is_added(
     deployment: Deployment, has_trigger: bool
 ) -> None:
-    is_erased = is_erased_after_new_prefix(deployment, has_trigger, "job")
-    check_promise(not is_erased, "the delete erased without allow_erase")
+    outcome = delete_after_new_prefix(deployment, has_trigger, "job")
+    check_promise(outcome != "erased", "the delete erased without allow_erase")
 
 
 def test_delete_has_an_audit_line_while_an_erase_prefix_is_added(
     deployment: Deployment, has_trigger: bool
 ) -> None:
-    if not is_erased_after_new_prefix(deployment, has_trigger, "default"):
-        assert has_trigger
+    outcome = delete_after_new_prefix(deployment, has_trigger, "default")
+    if outcome != "erased":
+        assert has_trigger and "erase_prefixes has changed" in outcome, outcome[:200]
         return
     has_line = holds_within(lambda: '"del"' in deployment.read_log("audit"), 5)
     check_promise(has_line, "the delete erased without an audit line")

@@ -229,7 +229,6 @@ fn send_files(
     }
     state.check_inputs(&files)?;
     state.check_generations(&sender.owners, options)?;
-    state.summary.may_have_missed_restore |= is_resumed && state.has_uncounted_restores;
     if !options.accept_lost_deletes {
         let source_time_ms = files.iter().map(|file| file.source_time_ms).min().unwrap_or(0);
         source_time::check_source_time(

@@ -105,9 +105,6 @@ impl<'a> Sender<'a> {
             cluster_id,
             store_location,
             unix_ms: ClusterClock::fetch(&mut connection)?.get_unix_ms(),
-            has_uncounted_restores: parse_features(&info).is_some_and(|features| {
-                features.contains(Feature::Snapshots) && !features.contains(Feature::RestoreHistory)
-            }),
         })
     }
 

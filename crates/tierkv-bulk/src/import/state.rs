@@ -25,8 +25,6 @@ pub struct Target {
     pub store_location: String,
     /// Expiry times and request IDs follow this clock, because the operator's may be wrong.
     pub unix_ms: u64,
-    /// Its format has snapshots, but `TIERKV GENERATION` does not count their restores.
-    pub has_uncounted_restores: bool,
 }
 
 /// The error of [`ImportState::check_generations`] if the generations have changed. It holds the state file.
@@ -109,9 +107,6 @@ pub struct ImportState {
     /// With `--restore-erased`, the cluster's time at the first start of the command.
     #[serde(default)]
     pub restore_before_ms: Option<u64>,
-    /// That of [`Target`] at the first start.
-    #[serde(default)]
-    pub has_uncounted_restores: bool,
     #[serde(default)]
     generations: Generations,
     #[serde(default)]
@@ -154,7 +149,6 @@ impl ImportState {
             restore_before_ms: options
                 .restore_erased
                 .then(|| target.unix_ms - options.process_start_time.elapsed().as_millis() as u64),
-            has_uncounted_restores: target.has_uncounted_restores,
             generations: Generations::new(),
             release: RELEASE.into(),
             fingerprint: compute_fingerprint((

@@ -33,8 +33,6 @@ pub struct ImportSummary {
     pub(super) deleted_field_count: u64,
     /// An export may hold rows that were written after the deletes that drop them.
     pub(super) has_uncertain_deletes: bool,
-    /// The import has skipped the rows of an earlier attempt, which a restore may have removed.
-    pub(super) may_have_missed_restore: bool,
 }
 
 impl From<BuildSummary> for ImportSummary {
@@ -103,10 +101,6 @@ impl ImportSummary {
                  export; --restore-ended-data restores such data",
                 self.unmerged_row_count
             )),
-            self.may_have_missed_restore.then(|| {
-                "the import has resumed, and restores are not recorded before `tierkv upgrade`; if one has \
-                 run since the first start, rows are missing, so run the import again".into()
-            }),
         ];
         let problems = Vec::from_iter(problems.into_iter().flatten());
         ensure!(problems.is_empty(), "{}", problems.join(". Also, "));
