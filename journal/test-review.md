@@ -202,12 +202,12 @@ Independent model reviewers judged these later changes **weaker**, and they are 
 | Test | Change |
 |---|---|
 | Replica seeds | Up to 1,000 instead of 90 may reach the rare paths |
-| `planned_move_waits_*` | Its writes start 1 s later. The former timing is [an expected failure](bugs/planned-move-misses-early-rows.md) |
-| Short scripts in one transaction | They share 3 s instead of 0.5 s |
-| Rows of replicas | 14% instead of 10%. The promised 8% is an expected failure |
-| The reply to a forwarded write on a slow link | Real processes use a `write_timeout` of 2 s against the limit of 5 s. A test on simulated time has the default |
+| `planned_move_waits_*` | Its writes start 1 s later. The former timing is [an expected failure](bugs/planned-move-misses-early-rows.md), which accepts only a cache miss |
+| Short scripts in one transaction | They share 3 s instead of 0.5 s. The former limit is an expected failure |
+| Rows of replicas | 14% instead of 10%. The promised 8% is an expected failure, and 10% a non-strict one |
+| The reply to a forwarded write on a slow link | Real processes use a `write_timeout` of 2 s against the limit of 5 s. A test on simulated time has the default, as has a non-strict expected failure on real processes |
 | A copy's cache directory after rolling restarts | An expected failure, because [its fix restored deleted keys](bugs/rollback-guard-shared-with-copy.md) |
-| The required probe `disconnect_for_unsettled_write` | It is now `lost_write_expired`. The disconnect remains for owners of 0.3.0, and has no test |
+| The required probe `disconnect_for_unsettled_write` | It is now `lost_write_expired`. The disconnect remains for owners of 0.3.0, and `unsettled_write_to_an_owner_without_expiries_closes_its_connection` tests it |
 | `node_stays_within_its_limit` | Its nodes now default to at most four threads |
 
 `test_kernel_settings_drop_a_client_with_an_unacknowledged_reply` failed once because its control restored no key on the shard port, and 18 of 45 on the endpoint. The retransmissions of the reply and of the write raced.

@@ -43,10 +43,14 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | partly fixed | 0.3/other-proxy-backlog | [Behind a proxy with large buffers, an abandoned backlog can undo later writes](backlog-behind-other-proxy.md) |
 | partly fixed | 0.3/replicas-2 | [Some namespaces of a lost zone have no usable replica](lost-zone-has-no-usable-replicas.md) |
 | partly fixed | 0.3/replicas-5 | [Replicas took more than 8% of `memory_limit`](replicas-exceed-memory-share.md) |
+| partly fixed | 0.3/restore-2 | [An import that resumed after a drop or a restore reported all rows, and skipped most](import-resumes-after-drop-or-restore.md) |
+| partly fixed | 0.3/review-1 | [After a clock fault, a write that got `INDETERMINATE` could apply after a later one](clock-fault-reorders-indeterminate-write.md) |
 | partly fixed | 0.3/second-failure | [A failover can take over 2 s on a busy machine](second-failure-fails-over-late.md) |
 | partly fixed | 0.3/storage-1, 0.3/forward-check-4 | [A small SSD cache briefly exceeds `disk_cache`](ssd-cache-exceeds-its-size.md) |
 | partly fixed | 0.3/tools-5 | [A joined CSV file stored values in the wrong fields](import-misses-renamed-header.md) |
 | partly fixed | 0.3/tools2-3, 0.3/journal-check-1, 0.3/journal-check-3, 0.3/journal-check-4, 0.3/journal-check-5 | [A promotion can keep one row of a transaction, and lose the others](promotion-splits-transaction.md) |
+| partly fixed | 0.3/tools3-1, 0.3/tools3-3 | [After a rollback, a promotion mixed the rows of two histories](promotion-applies-other-history.md) |
+| partly fixed | 0.3/tools3-5 | [`repair` ran beside a cut-off owner, which then returned a deleted key](repair-runs-beside-omitted-owner.md) |
 | partly fixed | 0.3/values-6, 0.3/values-7, 0.3/outside-4 | [A script failed with 40 undeclared keys, or with one random one](script-fails-with-few-undeclared-keys.md) |
 | partly fixed | 0.3/values-9 | [The Lua heaps of many threads took a node beyond `memory_limit`](lua-heaps-exceed-memory-limit.md) |
 | partly fixed | cluster-7, 0.3/N36 | [Nodes that were cut off took namespaces from healthy ones](cut-off-nodes-take-namespaces.md) |
@@ -122,6 +126,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | 0.3/clients3-7 | [The example of a watched transaction took the refusal of a repeat as final](watch-example-takes-refused-repeat-as-final.md) |
 | fixed | 0.3/clients3-8 | [A rate limit failed Python writers instead of slowing them](rate-limit-fails-python-writers.md) |
 | fixed | 0.3/clients3-9 | [A resumed TLS session accepted an expired client certificate](resumed-tls-session-outlasts-certificate.md) |
+| fixed | 0.3/clients4-1 | [A watched redis-py transaction with `ONCE` committed, but raised an error if its `EXEC` had waited](blocked-exec-loses-once-element.md) |
 | fixed | 0.3/cluster-10 | [In a clock dispute, `TTL` stood still in scripts, transactions and pipelines](ttl-stands-still-in-dispute.md) |
 | fixed | 0.3/cluster-11, 0.3/cluster-12 | [Dead entry-only nodes prevented or delayed a failover](dead-entry-nodes-prevent-failover.md) |
 | fixed | 0.3/cluster-13, 0.3/cluster-14 | [No failover happened if most storage nodes lost the store](majority-without-store-never-fails-over.md) |
@@ -226,7 +231,6 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | 0.3/restore-10 | [Dropped keys returned, from a write that had ended before the drop](waiting-write-applies-after-drop.md) |
 | fixed | 0.3/restore-11 | [A drop that was ended with Ctrl-C later deleted acknowledged writes](abandoned-drop-deletes-later-writes.md) |
 | fixed | 0.3/restore-12 | [An `INDETERMINATE` write applied after a later bulk import or restore](waiting-write-hides-imported-rows.md) |
-| fixed | 0.3/restore-2 | [An import that resumed after a drop or a restore reported all rows, and skipped most](import-resumes-after-drop-or-restore.md) |
 | fixed | 0.3/restore-3 | [A restore undid the trims and renames that `migrate` had copied](restore-undoes-migrated-trims.md) |
 | fixed | 0.3/restore-4 | [A restore revived, without a TTL, a value that had expired](restore-revives-expired-value.md) |
 | fixed | 0.3/restore-5 | [A restore undid the trims and pops of a list with repeated values](restore-undoes-list-trims.md) |
@@ -265,9 +269,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | 0.3/tools2-8 | [A repeated `tierkv erase` did not block a key again after `TIERKV UNBLOCK`](erase-skips-unblocked-key.md) |
 | fixed | 0.3/tools2-9 | [`ledger-key` voided the ledger without its flags if namespace 0 had been recreated](ledger-key-reads-one-namespace.md) |
 | fixed | 0.3/tools2-lead-3 | [The repair of an unpromoted backup hid one batch of its journal](repair-of-backup-hides-journal.md) |
-| fixed | 0.3/tools3-1, 0.3/tools3-3 | [After a rollback, a promotion mixed the rows of two histories](promotion-applies-other-history.md) |
 | fixed | 0.3/tools3-2, 0.3/tools3-6, 0.3/import-check-1, 0.3/import-check-2, 0.3/import-check-3, 0.3/mixed-check-1 | [A repeated `tierkv erase` skipped keys that had been written again](repeated-case-skips-rewritten-key.md) |
-| fixed | 0.3/tools3-5 | [`repair` ran beside a cut-off owner, which then returned a deleted key](repair-runs-beside-omitted-owner.md) |
 | fixed | 0.3/tools4-1 | [The import of an own export removed the TTL of members that were written again](import-removes-ttl-of-rewritten-members.md) |
 | fixed | 0.3/upgrade-check-1 | [A promotion loses the ledger floor of a migration that started on 0.3.0 nodes](promotion-loses-floor-of-older-migration.md) |
 | fixed | 0.3/upgrade-check-3 | [A refusal of `upgrade` omits that its remedy needs all nodes stopped](upgrade-refusal-omits-downtime.md) |
