@@ -34,10 +34,11 @@ protocol must survive.
 A flush per PUT would add the disk's latency to a distribution that is meant to be known. `--fsync` is for tests that cut
 power to the stand-in's own machine. Its cost was not measured.
 
-## Known slow case
+## Overwrites
 
-Overwrites run at a fifth of the rate of new keys (13,000 against 69,000 a second). The likely cause, not confirmed, is
-that ext4 starts writeback when a rename replaces a file. 40 nodes overwrite about 1,200 manifests a second, so it stays.
+If a rename replaces a file, ext4 starts to write it, and the next replacement waits for that. Beside six writers that flush, an overwrite took 25 ms at the median
+and 76 ms at p90, and a new key 0.5 and 3 ms. So each manifest swap depended on the disk's other users.
+Without `--fsync`, the stand-in now exchanges the two files and deletes the old one, which took 0.4 and 2 ms.
 
 ## Memory of uploads
 

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 use crate::error::{Result, S3Error};
 use crate::layout::{allow_missing, get_object_path, scan_keys};
@@ -69,7 +70,15 @@ impl Bucket {
         self.sync_path(&staged.path)?;
         let _guard = self.lock_key(key);
         conditions.check_write(&path)?;
-        staged.path.persist(&path).map_err(|error| error.error)?;
+        // If a rename replaces a file, ext4 starts to write it, and the next replacement waits for
+        // that. An exchange does not add the disk's latency. It fails if the object is new.
+        if !self.is_fsync_enabled
+            && renameat_with(CWD, &*staged.path, CWD, &path, RenameFlags::EXCHANGE).is_ok()
+        {
+            drop(staged.path);
+        } else {
+            staged.path.persist(&path).map_err(|error| error.error)?;
+        }
         self.keys.write().insert(key.into());
         self.sync_directories(&path)?;
         Ok(staged.identity)

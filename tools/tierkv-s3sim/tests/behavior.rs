@@ -292,6 +292,16 @@ fn stand_in_refuses_invalid_requests_without_changing_objects() {
 }
 
 #[test]
+fn overwrite_leaves_no_file_with_the_former_bytes() {
+    let stand_in = StandIn::start();
+    for body in [b"1", b"2", b"3"] {
+        assert_eq!(stand_in.client.put("a", body).status, 200);
+        assert_eq!(stand_in.client.get("a").body, body);
+        assert_eq!(std::fs::read_dir(stand_in.directory.path().join("bucket")).unwrap().count(), 1);
+    }
+}
+
+#[test]
 fn stand_in_locks_its_directory() {
     let stand_in = StandIn::start();
     let args = tierkv_s3sim::Args::for_directory(stand_in.directory.path());
