@@ -24,8 +24,12 @@ A later attempt restored the limit of 32 after 10 s without a new connection. Th
 
 The Python test's clients did not reconnect when a node closed their connections in the first seconds. Most runs then measured only one or two nodes, and a run that lost all three would fail. They now reconnect.
 
-**Still open.** On a busy machine, the recovery missed the test's 12 s in two of three runs of all tests. In one, two nodes served their first namespaces only after 7 and 10 s; the cause was not traced.
-On calm cores it took 6 to 9 s, against 6 to 7 s on 0.3.0. The additional upload of each takeover may contribute. A late recovery is now an expected failure of that test.
+On a busy machine, the test's own relay made the recovery miss its 12 s. It slept 20 ms after each accept, so late wakeups lowered its rate to about 22 a second.
+The three nodes queue about 130 connections, which then waited beyond the request timeout of 5 s, and 40% were abandoned. The relay's coroutines also needed enough CPU time to delay every request.
+With all processes paused half of the time, the last node served its first namespace after 8 to 10 s, in 0.3.0 too.
+The relay now accepts on a schedule, and forwards in callbacks with under half of the CPU time. That node then started after 6 to 7 s. 0.1.0 still fails behind this relay.
+
+**Still open.** The limits of the nodes add up, so a store that accepts fewer than about 25 connections a second still lets the first requests of three starting nodes time out. A later burst has no limit at first.
 
 ## Cost
 

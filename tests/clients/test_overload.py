@@ -5,7 +5,7 @@ import itertools
 import socket
 from collections import Counter
 from collections.abc import Coroutine, Iterable
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
@@ -59,33 +59,40 @@ async def run_for_duration(seconds: float, *coroutines: Coroutine[None, None, No
 
 
 async def relay_connections(listener: socket.socket, port: int, accepts_per_second: int) -> None:
+    """Callbacks forward the data, because coroutines need enough CPU time to delay each request."""
     loop = asyncio.get_running_loop()
 
-    async def copy_stream(source: socket.socket, destination: socket.socket) -> None:
+    def forward_data(source: socket.socket, destination: socket.socket) -> None:
         with suppress(OSError):
-            while data := await loop.sock_recv(source, 1 << 18):
-                await loop.sock_sendall(destination, data)
+            if data := source.recv(1 << 16):
+                destination.sendall(data)
+                return
+        loop.remove_reader(source)
         with suppress(OSError):
             destination.shutdown(socket.SHUT_WR)
 
-    async def relay_connection(client: socket.socket) -> None:
-        with client, socket.create_connection((HOST, port)) as server:
-            for stream in (client, server):
-                stream.setblocking(False)
-                stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            await asyncio.gather(copy_stream(client, server), copy_stream(server, client))
-
     listener.setblocking(False)
-    async with asyncio.TaskGroup() as tasks:
+    accept_time = loop.time()
+    with ExitStack() as sockets:
         while True:
-            tasks.create_task(relay_connection((await loop.sock_accept(listener))[0]))
-            await asyncio.sleep(1 / accepts_per_second)
+            try:
+                client, _ = listener.accept()
+            except BlockingIOError:
+                client, _ = await loop.sock_accept(listener)
+                accept_time = loop.time()
+            server = socket.create_connection((HOST, port))
+            for source, destination in (client, server), (server, client):
+                sockets.enter_context(source)
+                source.setblocking(True)
+                source.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                loop.add_reader(source, forward_data, source, destination)
+                sockets.callback(loop.remove_reader, source)
+            # A late wakeup must not lower the rate, and an empty queue must not allow a burst.
+            accept_time += 1 / accepts_per_second
+            if accept_time > loop.time():
+                await asyncio.sleep(accept_time - loop.time())
 
 
-# Only timing shows a late recovery, so a run may also pass. A missing recovery fails the test.
-@pytest.mark.xfail(
-    reason="journal/bugs/slow-accepts-stop-writes.md", raises=FailedWritesError, strict=False
-)
 async def test_writes_recover_on_a_store_that_accepts_connections_slowly(tmp_path: Path) -> None:
     with (
         Cluster(tmp_path, FLAGS) as cluster,
@@ -113,9 +120,7 @@ async def test_writes_recover_on_a_store_that_accepts_connections_slowly(tmp_pat
         await run_for_duration(20, relay, discard_early_replies(), *map(run_client, cluster.ports))
     # Every node gets every write, and only the owner's reply counts.
     del codes[b"-MOVED"]
-    assert codes[SUCCESS] > 0.01 * codes.total(), codes
-    if codes[SUCCESS] <= 0.9 * codes.total():
-        raise FailedWritesError(codes)
+    assert codes[SUCCESS] > 0.9 * codes.total(), codes
 
 
 # Only timing shows this known issue, so a run may also pass.
