@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use tierkv_store::Latency;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::client::{Reply, Request};
@@ -121,4 +122,26 @@ async fn node_that_has_just_lost_a_namespace_takes_it_over_within_two_seconds() 
         tierkv_runtime::instrument::plant_bug(Some("reclaim_delay_outlasts_contact"));
         assert!(measure_failover_to_returned_node(Fault::Pause).await > 3 * SECOND);
     }
+}
+
+/// Returns the time that a pause takes to fail over if each store request takes `latency_ms`.
+async fn measure_failover_with_latency(latency_ms: u64) -> Duration {
+    let cluster = TestCluster::start(1, NODE_COUNT).await;
+    cluster.backend.set_latency(Latency::Fixed(Duration::from_millis(latency_ms)));
+    measure_longest_failover(&cluster, [(2 * SECOND, Fault::Pause, 0)]).await
+}
+
+/// The detection takes 0.48 s, so a 15th request would exceed the limit.
+#[tokio::test(start_paused = true)]
+async fn failover_waits_for_at_most_fourteen_store_requests_in_sequence() {
+    let duration = measure_failover_with_latency(105).await;
+    assert!(duration <= 2 * SECOND, "{duration:?}");
+}
+
+/// Known issue: journal/bugs/second-failure-fails-over-late.md
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the failover took")]
+async fn known_bug_failover_with_slow_store_requests_takes_at_most_two_seconds() {
+    let duration = measure_failover_with_latency(150).await;
+    assert!(duration <= 2 * SECOND, "the failover took {duration:?}");
 }
