@@ -1,28 +1,68 @@
 //! Short versions of the scenarios of `tierkv check`, with the conditions of the full ones.
 
-use std::process::Command;
+use std::process::{Command, Output};
 use std::sync::Mutex;
+use std::thread;
+use std::time::Duration;
+
+use tierkv_testkit::process::list_allowed_cpus;
 
 /// Several conditions are time limits, so one cluster runs at a time.
 static MACHINE: Mutex<()> = Mutex::new(());
+/// A failover needs about 1.5 cores. The time that a hypervisor takes from them delays each of its steps.
+const MAX_STOLEN_TIME_PER_SECOND: Duration = Duration::from_millis(250);
 
-fn run_check(options: &str) {
-    run_check_with_known_bug(options, None);
+fn execute_check(options: &str) -> Output {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tierkv"));
+    command.arg("check").args(options.split(' ')).args(["--seed", "1"]).output().unwrap()
 }
 
-/// The condition `known_bug` may fail, and no other. It may also pass, because only timing shows its bug.
-fn run_check_with_known_bug(options: &str, known_bug: Option<&str>) {
-    let _guard = MACHINE.lock();
-    let mut command = Command::new(env!("CARGO_BIN_EXE_tierkv"));
-    let output =
-        command.arg("check").args(options.split(' ')).args(["--seed", "1"]).output().unwrap();
+fn assert_passed(output: &Output) {
     let [report, progress] =
         [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+    assert!(output.status.success() && report.contains("PASSED"), "{progress}\n{report}");
+}
+
+fn run_check(options: &str) {
+    let _guard = MACHINE.lock();
+    assert_passed(&execute_check(options));
+}
+
+/// Returns the total time that the hypervisor has taken from the CPUs of this process.
+fn read_stolen_time() -> Duration {
+    let statistics = std::fs::read_to_string("/proc/stat").unwrap();
+    let read_tick_count = |cpu: usize| {
+        let prefix = format!("cpu{cpu} ");
+        let fields = statistics.lines().find_map(|line| line.strip_prefix(&prefix))?;
+        fields.split(' ').nth(7)?.parse::<u64>().ok()
+    };
+    let tick_counts = list_allowed_cpus().unwrap().into_iter().filter_map(read_tick_count);
+    Duration::from_millis(10 * tick_counts.sum::<u64>())
+}
+
+/// The limit of 2 s may be missed only beyond [`MAX_STOLEN_TIME_PER_SECOND`], and no other condition.
+/// See journal/bugs/second-failure-fails-over-late.md.
+fn run_failover_check(options: &str) {
+    let _guard = MACHINE.lock();
+    let mut peak_stolen_time = Duration::ZERO;
+    let output = thread::scope(|scope| {
+        let check = scope.spawn(|| execute_check(options));
+        while !check.is_finished() {
+            let initial_time = read_stolen_time();
+            thread::sleep(Duration::from_secs(1));
+            peak_stolen_time =
+                peak_stolen_time.max(read_stolen_time().saturating_sub(initial_time));
+        }
+        check.join().unwrap()
+    });
+    let report = String::from_utf8_lossy(&output.stdout);
     let failures = Vec::from_iter(report.lines().filter(|line| line.starts_with("FAIL ")));
-    let is_known_bug = !failures.is_empty()
-        && known_bug.is_some_and(|condition| failures.iter().all(|line| line.contains(condition)));
-    let has_passed = output.status.success() && report.contains("PASSED");
-    assert!(has_passed || is_known_bug, "{progress}\n{report}");
+    eprintln!("up to {peak_stolen_time:?} of CPU time were stolen in a second; {failures:?}");
+    let is_only_late = !failures.is_empty()
+        && failures.iter().all(|line| line.contains("serve the node's slots within 2 s"));
+    if !is_only_late || peak_stolen_time <= MAX_STOLEN_TIME_PER_SECOND {
+        assert_passed(&output);
+    }
 }
 
 #[test]
@@ -91,22 +131,14 @@ fn rolling_upgrade_fails_no_request() {
     run_check(&format!("{options} --old-binary {}", env!("CARGO_BIN_EXE_tierkv")));
 }
 
-/// Known issue: journal/bugs/second-failure-fails-over-late.md
 #[test]
 #[ignore = "runs a cluster for 170 s"]
-fn known_bug_failover_and_rolling_restart_meet_their_limits() {
-    run_check_with_known_bug(
-        "--scenario failover --nodes 4 --read-rate 2000 --write-rate 300",
-        Some("other nodes serve the node's slots within 2 s"),
-    );
+fn failover_and_rolling_restart_meet_their_limits() {
+    run_failover_check("--scenario failover --nodes 4 --read-rate 2000 --write-rate 300");
 }
 
-/// Known issue: journal/bugs/second-failure-fails-over-late.md
 #[test]
 #[ignore = "runs a cluster for 170 s"]
-fn known_bug_failover_and_rolling_restart_meet_their_limits_on_the_direct_port() {
-    run_check_with_known_bug(
-        "--scenario failover --direct --nodes 4 --read-rate 2000 --write-rate 300",
-        Some("other nodes serve the node's slots within 2 s"),
-    );
+fn failover_and_rolling_restart_meet_their_limits_on_the_direct_port() {
+    run_failover_check("--scenario failover --direct --nodes 4 --read-rate 2000 --write-rate 300");
 }
