@@ -217,9 +217,6 @@ The reply now stays lost until the write has arrived, which is the worst case fo
 
 `test_node_without_peer_tcp_fails_over_promptly` and the test of a relayed link have their original limits again.
 
-Two tests run unchanged, but may miss one condition, because only timing shows their open bugs. That is **weaker**, and nobody has reviewed it:
+`test_writes_recover_on_a_store_that_accepts_connections_slowly` requires 90% again. Its relay [was wrong](bugs/slow-accepts-stop-writes.md): it accepted 46 connections a second on calm cores and 22 on busy ones, instead of 50. It now keeps the rate, and delays requests less. 0.1.0 still fails, with 83%.
 
-| Test | Condition | What still fails it |
-|---|---|---|
-| The scenario `failover` | [A failover within 2 s](bugs/second-failure-fails-over-late.md) | Every other condition. Tests on simulated time enforce the 2 s |
-| `test_writes_recover_on_a_store_that_accepts_connections_slowly` | [90% of the writes succeed after 12 s](bugs/slow-accepts-stop-writes.md) | A success of at most 1%, as before its fix |
+The scenario `failover` enforces [its 2 s](bugs/second-failure-fails-over-late.md), unless `/proc/stat` shows that the hypervisor took over a quarter of a core in some second of the run. That exception is **weaker** than 0.3.0. A test on simulated time limits a failover to 14 store requests in sequence.
