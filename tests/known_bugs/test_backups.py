@@ -329,3 +329,24 @@ def test_erase_repeats_an_unacknowledged_erasure_of_a_key_with_an_earlier_receip
     deployment.start_nodes()
     assert deployment.run_tool(*arguments).returncode == 0
     check_delete_holds(deployment, backup, has_trigger=False)
+
+
+@pytest.mark.parametrize("key", ["cluster", "cluster-copy"])
+def test_corrupt_cluster_record_of_a_backup_names_its_remedy(
+    deployment: Deployment, has_trigger: bool, key: str
+) -> None:
+    deployment.create_cluster(namespace_count=1)
+    deployment.run_backup_pass()
+    if has_trigger:
+        path = deployment.directory / "objects" / "backup" / "cluster" / f"{key}.object"
+        content = bytearray(path.read_bytes())
+        content[-10] ^= 1
+        path.write_bytes(content)
+    flags = ["--to", deployment.backup_url, "--to-endpoint", deployment.endpoint]
+    result = deployment.run_tool("backup", *flags, *deployment.store_flags)
+    assert result.returncode == int(has_trigger)
+    check_promise(not has_trigger or "`tierkv repair`" in result.stdout, result.stdout)
+    flags = [f"--store={deployment.backup_url}", f"--endpoint={deployment.endpoint}"]
+    assert deployment.run_tool("repair", "--apply", *flags).returncode == 0
+    deployment.run_backup_pass()
+    deployment.retry_commands([("DEL", "key")])

@@ -105,6 +105,75 @@ def test_import_keeps_the_ttl_of_a_key_whose_exported_members_were_all_written_a
     check_promise(all(ttl > 0 for ttl in ttls), f"the TTLs after the import are {ttls}")
 
 
+@pytest.mark.parametrize("is_bulk", [False, True])
+@pytest.mark.parametrize("options", [[], ["--restore-ended-data"]])
+def test_import_leaves_a_key_that_was_emptied_and_got_other_data(
+    deployment: Deployment, has_trigger: bool, is_bulk: bool, options: list[str]
+) -> None:
+    connection = deployment.create_cluster(namespace_count=1)
+    commands = {
+        "hash": ("HSET", "HDEL", [], [1]),
+        "set": ("SADD", "SREM", [], []),
+        "sorted": ("ZADD", "ZREM", [1], []),
+    }
+
+    def add_elements(name: str) -> None:
+        for key, (add, _, scores, values) in commands.items():
+            deployment.retry_commands([(add, key, *scores, name, *values)])
+        connection.run_checked(("RPUSH", "list", name))
+
+    add_elements("old")
+    deployment.retry_commands([("SADD", "retyped", "old"), ("SADD", "emptied", "old")])
+    deployment.run_store_tool("export", "--output", "export")
+    if has_trigger:
+        deployment.retry_commands([(each[1], key, "old") for key, each in commands.items()])
+        deployment.retry_commands(
+            [("LPOP", "list"), ("SREM", "retyped", "old"), ("SREM", "emptied", "old")]
+        )
+        add_elements("new")
+        deployment.retry_commands([("SET", "retyped", "new")])
+    reads = [("HGETALL", "hash"), ("SMEMBERS", "set"), ("ZRANGE", "sorted", 0, -1)]
+    reads += [("LRANGE", "list", 0, -1), ("TYPE", "retyped"), ("TYPE", "emptied")]
+    expected = deployment.retry_commands(reads)
+    flags = [*options, *(["--bulk", *deployment.store_flags] if is_bulk else [])]
+    result = deployment.run_tool("import", "export", deployment.address_flag, *flags)
+    rows = deployment.retry_commands(reads)
+    check_promise(rows == expected, f"the keys after the import are {rows}")
+    assert f"Dropped {6 if has_trigger else 0} rows" in result.stdout
+
+
+def test_import_gives_no_ttl_to_a_key_whose_exported_members_were_all_written_again(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    deployment.create_cluster(namespace_count=1)
+    keys = ["hash", "set", "sorted"]
+    writes = [("HSET", "hash", "a", 1), ("SADD", "set", "a"), ("ZADD", "sorted", 1, "a")]
+    deployment.retry_commands([*writes, *(("EXPIRE", key, 3600) for key in keys if has_trigger)])
+    deployment.run_store_tool("export", "--output", "export")
+    deployment.retry_commands(
+        [("HDEL", "hash", "a"), ("SREM", "set", "a"), ("ZREM", "sorted", "a"), *writes]
+    )
+    deployment.run_tool("import", "export", deployment.address_flag)
+    ttls = deployment.retry_commands([("TTL", key) for key in keys])
+    check_promise(ttls == [-1] * len(keys), f"the TTLs after the import are {ttls}")
+
+
+@pytest.mark.known_bug("0.3/tools4-5")
+@pytest.mark.parametrize("is_bulk", [False, True])
+def test_known_bug_row_that_removes_its_key_does_not_count_as_dropped(
+    deployment: Deployment, has_trigger: bool, is_bulk: bool
+) -> None:
+    deployment.create_cluster(namespace_count=1)
+    deployment.retry_commands([("HSET", "card", "phone", 1)])
+    if has_trigger:
+        deployment.retry_commands([("HDEL", "card", "email")])
+    (deployment.directory / "rows.csv").write_text("key,email\ncard,a\n")
+    flags = ["--bulk", *deployment.store_flags] if is_bulk else []
+    result = deployment.run_tool("import", "rows.csv", "--replace", deployment.address_flag, *flags)
+    assert deployment.retry_commands([("HEXISTS", "card", "phone")]) == [0]
+    check_promise("Imported 1 rows.\nDropped 0 rows" in result.stdout, result.stdout)
+
+
 @pytest.mark.parametrize(
     "header",
     [

@@ -15,7 +15,7 @@ use tierkv_engine::{
 };
 use tierkv_format::key::{get_position_slot, get_slot_positions};
 use tierkv_format::ledger::{Deletion, LedgerKey};
-use tierkv_format::{Barrier, NamespaceId, Position, Record};
+use tierkv_format::{Barrier, NamespaceId, Position, Record, RecordKind};
 use tierkv_tree::TreeContext;
 
 use crate::export::{ExportOptions, NamespaceWriter};
@@ -110,12 +110,29 @@ impl NamespaceScan {
         let (mut cursor, mut unfinished) = (Some(*slot_start), SpooledPages::new(&self.directory));
         let mut erased_positions = Vec::new();
         while let Some(position) = cursor {
-            let read_page =
-                || async move { Ok(snapshot.scan_in_background(position, PAGE_BYTES).await?) };
+            let read_page = || async move {
+                let (stored, next) = snapshot.scan_stored(position, PAGE_BYTES).await?;
+                // An unrecoverable key fails the export below, unless the export omits it anyway.
+                let records = stored.into_iter().filter_map(|record| match record.get_kind() {
+                    RecordKind::Damaged => Some(Ok(record)),
+                    _ => snapshot.get_live_record(&record).transpose(),
+                });
+                Ok((records.collect::<Result<Vec<_>, _>>()?, next))
+            };
             let (mut records, next) = retry_read(read_page).await?;
             records.retain(|record| record.get_key().bytes.starts_with(&self.options.prefix));
             if let Some(barrier) = barrier {
                 erased_positions.extend(self.remove_erased_keys(barrier, &mut records).await?);
+            }
+            for record in records.iter().filter(|each| each.get_kind() == RecordKind::Damaged) {
+                // With an `EngineError`, the caller tries a newer manifest.
+                snapshot.get_live_record(record).map_err(EngineError::from).with_context(|| {
+                    format!(
+                        "a key in slot {} is unreadable; an export omits it only if --prefix excludes it, \
+                         or if it was erased after --snapshot",
+                        record.get_key().get_slot()
+                    )
+                })?;
             }
             let next_start =
                 next.map(get_position_slot).map(|slot| *get_slot_positions(slot..=slot).start());

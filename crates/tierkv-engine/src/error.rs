@@ -1,5 +1,6 @@
 //! Errors, divided by what the caller must do.
 
+use tierkv_format::id::{CLUSTER_RECORD_COPY_KEY, CLUSTER_RECORD_KEY};
 use tierkv_format::{FormatError, NamespaceId, SegmentId, SegmentKind};
 use tierkv_store::StoreError;
 pub use tierkv_tree::ReadError as TreeError;
@@ -36,6 +37,16 @@ impl From<FormatError> for ReadError {
             return Self::Tree(TreeError::Unavailable(error.to_string()));
         }
         Self::for_corrupt_object(format!("a record ({error})"))
+    }
+}
+
+/// Returns the remedy if `object` is a corrupt copy of a cluster record, and otherwise an empty string.
+fn get_repair_advice(object: &str, cause: &FormatError) -> &'static str {
+    match (object, cause) {
+        (CLUSTER_RECORD_KEY | CLUSTER_RECORD_COPY_KEY, FormatError::ChecksumMismatch(_)) => {
+            "; run `tierkv repair` on the store in which `tierkv verify` finds it, which may be the backup"
+        }
+        _ => "",
     }
 }
 
@@ -116,7 +127,7 @@ pub enum EngineError {
     Timeout(&'static str),
     #[error("{object} is missing; see `tierkv repair`")]
     Missing { object: String },
-    #[error("{object} is unreadable: {cause}")]
+    #[error("{object} is unreadable: {cause}{}", get_repair_advice(.object, .cause))]
     Unreadable { object: String, cause: FormatError },
     #[error(
         "{object} may hold acknowledged writes, and is missing or corrupt; see `tierkv repair`"

@@ -10,7 +10,7 @@ use tierkv_engine::{
     check_restorable, is_transient, retry_read,
 };
 use tierkv_format::ledger::LedgerKey;
-use tierkv_format::{ClusterRecord, NamespaceId, Position, Record};
+use tierkv_format::{ClusterRecord, NamespaceId, Position, Record, RecordKind};
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_tree::TreeContext;
 
@@ -216,6 +216,10 @@ impl RestoreJob {
         let histories = read_histories(&reader, &self.ledger_key, &keys[..old.len()], &old).await?;
         let mut changes = Vec::with_capacity(old.len());
         for ((stored, old), history) in stored.iter().zip(&old).zip(&histories) {
+            if old.as_ref().is_some_and(|old| old.get_kind() == RecordKind::Damaged) {
+                changes.push((RowChange::leave_key(KeyOutcome::Corrupt), false));
+                continue;
+            }
             let current = reader.changes.get_live_record(stored)?;
             let versions = RowVersions {
                 key: stored.get_key(),

@@ -25,6 +25,8 @@ pub enum KeyOutcome {
     Ambiguous,
     /// It is left, because its restored and its later data together exceed the size limit.
     Oversized,
+    /// It is left, because its version in the snapshot cannot be recovered.
+    Corrupt,
     /// A write since the start of the restore has hidden or changed its restored version.
     Concurrent,
 }

@@ -79,7 +79,7 @@ pub struct ImportOptions {
     #[arg(long = "source-time", value_name = "TIME", value_parser = parse_unix_ms)]
     pub(super) source_time_ms: Option<u64>,
     /// Import even if the cluster does not know every delete since the source time, so that
-    /// deleted keys may return
+    /// deleted keys may return. It implies --restore-ended-data
     #[arg(long)]
     pub(super) accept_lost_deletes: bool,
     /// Import rows that a later FLUSHALL or `tierkv drop` removed, and the trimmed or expired data of the cluster's own export. Keys and fields that were deleted otherwise stay deleted
@@ -91,8 +91,9 @@ pub struct ImportOptions {
     /// Replace the keys to which data was moved since the export, which loses that data [default: withhold and report such rows]
     #[arg(long)]
     pub(super) replace_moved_data: bool,
-    /// Import the rows of keys that ERASE has removed, which undoes their erasure [default: drop them,
-    /// whatever the source time]
+    /// Import the rows of keys that ERASE has removed, which undoes their erasure. It implies
+    /// --restore-ended-data for all rows, so trimmed and expired data returns too [default: drop the rows
+    /// of erased keys, whatever the source time]
     #[arg(long)]
     pub(super) restore_erased: bool,
     /// Exit with status 1 if more than this share of the rows is dropped as deleted, erased or expired

@@ -24,7 +24,7 @@ pub enum ImportOutcome {
     Written {
         dropped_field_count: usize,
     },
-    /// The key, or each field of a merged row, was deleted since the source time.
+    /// The key, or each field of a merged or exported row, was deleted since the source time.
     Deleted,
     /// FLUSHALL ran since the source time.
     Cleared,
@@ -396,6 +396,25 @@ impl<'a> ImportRow<'a> {
         Ok(OldValue(current.filter(|record| record.get_kind() == kind)))
     }
 
+    /// Returns whether the row is of an export, and has no live element except those at `dropped_indexes`.
+    fn is_emptied_export(&self, dropped_indexes: &[usize], now_ms: u64) -> CommandResult<bool> {
+        if dropped_indexes.is_empty() || self.mirror_id.is_some() {
+            return Ok(false);
+        } else if self.collection.is_some() {
+            return Ok(dropped_indexes.len() == self.list_fields().count());
+        } else if self.source_batch.is_none() || self.mode != Mode::Replace {
+            return Ok(false);
+        }
+        for (index, entry) in self.fields.list_entries().enumerate() {
+            if entry?.expiry_ms.is_none_or(|ms| ms > now_ms)
+                && dropped_indexes.binary_search(&index).is_err()
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     /// Writes the row. The fields at `dropped_indexes` (ascending) of [`Self::list_fields`] keep their state.
     pub fn write_row(
         &self,
@@ -404,6 +423,8 @@ impl<'a> ImportRow<'a> {
     ) -> Result<ImportOutcome, CommandError> {
         if self.expiry_ms.is_some_and(|expiry_ms| expiry_ms <= keyspace.get_time_ms()) {
             return Ok(ImportOutcome::Expired);
+        } else if self.is_emptied_export(dropped_indexes, keyspace.get_time_ms())? {
+            return Ok(ImportOutcome::Deleted);
         } else if let Some(collection) = self.collection {
             return self.write_collection(collection, keyspace, dropped_indexes);
         } else if self.mode != Mode::String {

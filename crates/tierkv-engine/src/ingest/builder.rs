@@ -276,6 +276,15 @@ impl IngestBuilder {
                 continue;
             };
             let remainder = remove_fields(record, &fields).map_err(VerifyError::from)?;
+            if self.source_batch.is_some() || record.get_kind().is_collection() {
+                // An exported row without a live element changes nothing.
+                let pruned = remainder.view().apply_expiry(self.manifest.clock_ms);
+                let pruned = pruned.map_err(VerifyError::from)?;
+                if !pruned.as_ref().map_or(&remainder, |(live, _)| live).get_kind().is_value() {
+                    self.summary.deleted_row_count += 1;
+                    continue;
+                }
+            }
             if remainder.get_kind().is_value() {
                 self.summary.row_count += 1;
                 self.summary.deleted_field_count += fields.len() as u64;

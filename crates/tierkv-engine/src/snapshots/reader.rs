@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tierkv_format::ledger::{EntryKey, LedgerEntry, LedgerInfo, LedgerKey};
-use tierkv_format::{Barrier, DroppedPrefix, Key, Manifest, NamespaceId, Record};
+use tierkv_format::{Barrier, DroppedPrefix, Key, Manifest, NamespaceId, Record, RecordKind};
 use tierkv_runtime::instrument::is_bug_planted;
 use tierkv_tree::TreeContext;
 
@@ -12,6 +12,7 @@ use crate::following_logs::read_head_with_following_logs;
 use crate::ingest::IngestError;
 
 use crate::log_reader::LogReader;
+use crate::snapshot::get_live_record;
 use crate::stored_snapshot::StoredSnapshot;
 
 /// One manifest's view of a snapshot. It pins nothing, so after an error the caller opens another (K5).
@@ -100,11 +101,18 @@ impl BarrierReader {
     }
 
     /// Returns the snapshot's version of each of the first `keys`, with the data that has expired since.
+    /// A version that cannot be recovered is a [`RecordKind::Damaged`] record.
     pub async fn find_first_versions(
         &self,
         keys: &[Key<'_>],
     ) -> Result<Vec<Option<Record>>, ReadError> {
-        self.snapshot.find_first_records(keys, self.barrier.start_ms).await
+        let get_version = |stored: Option<Record>| match stored {
+            Some(record) if record.get_kind() != RecordKind::Damaged => {
+                Ok(get_live_record(&record, self.barrier.start_ms)?.0)
+            }
+            stored => Ok(stored),
+        };
+        self.snapshot.tree.find_first_records(keys).await?.into_iter().map(get_version).collect()
     }
 
     /// Returns those of `entry_keys` whose deletion follows the snapshot, in order.

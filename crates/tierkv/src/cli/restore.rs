@@ -90,6 +90,7 @@ fn print_summary(summary: &RestoreSummary, is_applied: bool) -> Result<()> {
             KeyOutcome::Oversized,
             "are left, because their restored and their later data together exceed 16 MiB.",
         ),
+        (KeyOutcome::Corrupt, "are left, because their versions in the snapshot are corrupt."),
         (
             KeyOutcome::Concurrent,
             "were written during the restore, and may not be restored. Pause their writers and repeat it.",
