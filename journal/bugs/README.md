@@ -11,6 +11,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | open | 0.3/N54 | [A long pipeline of reads fails if each load takes 600 ms](slow-loads-fail-long-pipeline.md) |
 | open | 0.3/slow-backlog | [A slow backlog that is contended for long gets errors](slow-contended-backlog-exhausts-buffers.md) |
 | open | 0.3/third-check-1 | [After one wait for the rate limit, a slow pipeline can get `UNAVAILABLE`](slow-limited-pipeline-is-refused.md) |
+| open | 0.3/tools4-5 | [A `--replace` row that removes its key's other fields counts as dropped](replacing-row-counts-as-dropped.md) |
 | open | 0.3/warm-up-1 | [A planned move can miss hot rows that were written at the very start of an epoch](planned-move-misses-early-rows.md) |
 | open | K18 | [A node that lacks CPU time fails pipelined writes instead of slowing them](writes-fail-without-cpu-time.md) |
 | open | K20 | [A rolling restart and growth fail a few writes](planned-moves-fail-writes.md) |
@@ -271,6 +272,9 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | 0.3/tools2-lead-3 | [The repair of an unpromoted backup hid one batch of its journal](repair-of-backup-hides-journal.md) |
 | fixed | 0.3/tools3-2, 0.3/tools3-6, 0.3/import-check-1, 0.3/import-check-2, 0.3/import-check-3, 0.3/mixed-check-1 | [A repeated `tierkv erase` skipped keys that had been written again](repeated-case-skips-rewritten-key.md) |
 | fixed | 0.3/tools4-1 | [The import of an own export removed the TTL of members that were written again](import-removes-ttl-of-rewritten-members.md) |
+| fixed | 0.3/tools4-2, 0.3/import-check-3 | [An import removed a refilled key or gave it a TTL, and reported its row as dropped](import-removes-refilled-key.md) |
+| fixed | 0.3/tools4-3 | [One unrecoverable key in a snapshot stopped its restore and its export](corrupt-key-blocks-restore-of-snapshot.md) |
+| fixed | 0.3/tools4-4 | [The error for a corrupt copy of a backup's cluster record named no remedy](corrupt-cluster-record-names-no-remedy.md) |
 | fixed | 0.3/upgrade-check-1 | [A promotion loses the ledger floor of a migration that started on 0.3.0 nodes](promotion-loses-floor-of-older-migration.md) |
 | fixed | 0.3/upgrade-check-3 | [A refusal of `upgrade` omits that its remedy needs all nodes stopped](upgrade-refusal-omits-downtime.md) |
 | fixed | 0.3/values-1 | [A long key that was deleted and created again was `CORRUPT` after a crash, and in a backup](edit-of-tombstone.md) |
