@@ -67,3 +67,13 @@ async def test_a_script_runs_once_in_both_clients(url: str) -> None:
         assert await async_client.write(increment, request_id="script") == 1
         read = script.create_read(["counter"], "GET")
         assert await async_client.fetch([read], timeout=30) == [b"3"]
+
+
+@pytest.mark.anyio
+async def test_a_transaction_may_have_a_read_only_script(url: str) -> None:
+    read = tierkv.Script("return tonumber(redis.call('GET', KEYS[1]) or 0)").create_read(["total"])
+    increment = ("INCR", "total")
+    with tierkv.Client.from_url(url) as client:
+        assert client.execute_transaction([read, increment, read]) == [0, 1, 1]
+    async with tierkv.AsyncClient(url) as async_client:
+        assert await async_client.write(read, increment, read) == [1, 2, 2]

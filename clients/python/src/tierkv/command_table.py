@@ -28,7 +28,7 @@ _KEY_RANGES = {
 }
 # The index of the argument that counts the keys behind it. A key or a script may precede it.
 _KEY_COUNT_INDEXES = {"LMPOP": 1, "ZMPOP": 1, "ZUNIONSTORE": 2, "ZINTERSTORE": 2, "ZDIFFSTORE": 2}
-_KEY_COUNT_INDEXES |= {"EVAL": 2, "EVALSHA": 2}
+_KEY_COUNT_INDEXES |= dict.fromkeys(SCRIPT_COMMANDS, 2)
 
 
 def list_keys(command: Command) -> list[Any]:
