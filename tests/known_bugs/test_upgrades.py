@@ -1,9 +1,11 @@
 """Erasure and damage around `tierkv upgrade`, on the buckets of tests/compatibility."""
 
+import signal
 from pathlib import Path
 
 import pytest
 
+import tierkv
 from deployment import Deployment, check_promise
 from tools.launcher import wait_until
 
@@ -91,3 +93,25 @@ def test_known_bug_restore_revives_no_value_that_a_bulk_import_expired_before_th
     deployment.run_tool("restore", *deployment.store_flags, "--snapshot", snapshot_id, "--apply")
     [value] = deployment.retry_commands([("HGET", "row", "score")])
     check_promise(value != "expired", "the restore revived an expired value")
+
+
+@pytest.mark.known_bug("0.3/clients4-3")
+def test_known_bug_script_from_before_the_upgrade_can_be_replayed_with_other_prefixes(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    load_release_bucket(deployment, "0.3.0")
+    deployment.write_users('read_prefixes = ["replay:"]')
+    deployment.start_nodes()
+    script = ("EVAL", "return redis.call('INCR', KEYS[1])", 1, "replay:1")
+    request = ("ONCE", "replay:1", tierkv.create_request_id(), *script)
+    wait_until(lambda: deployment.connect(user="job").run_command(*request) == 1, "the script")
+    deployment.run_store_tool("upgrade")
+    if has_trigger:
+        deployment.write_users('read_prefixes = ["replay:", "other:"]')
+        deployment.nodes[0].send_signal(signal.SIGHUP)
+        wait_until(
+            lambda: deployment.connect(user="job").run_command("GET", "other:1") is None,
+            "the reload of the users",
+        )
+    reply = deployment.connect(user="job").run_command(*request)
+    check_promise(not str(reply).startswith("ERR"), f"the replay got: {reply}")
