@@ -217,6 +217,6 @@ The reply now stays lost until the write has arrived, which is the worst case fo
 
 `test_node_without_peer_tcp_fails_over_promptly` and the test of a relayed link have their original limits again.
 
-`test_writes_recover_on_a_store_that_accepts_connections_slowly` requires 90% again. Its relay [was wrong](bugs/slow-accepts-stop-writes.md): it accepted 46 connections a second on calm cores and 22 on busy ones, instead of 50. It now keeps the rate, and delays requests less. 0.1.0 still fails, with 83%.
+`test_writes_recover_on_a_store_that_accepts_connections_slowly` requires 90% again. Its relay [was wrong](bugs/slow-accepts-stop-writes.md): it accepted 46 connections a second on calm cores and 22 on busy ones, instead of 50. It now keeps the rate, and delays requests less. An independent model reviewer judged it as strict. Without the flag `--direct-writes`, which it lacks, 0.1.0 fails in 7 of 7 runs, with 83 to 86%.
 
-The scenario `failover` enforces [its 2 s](bugs/second-failure-fails-over-late.md), unless `/proc/stat` shows that the hypervisor took over a quarter of a core in some second of the run. That exception is **weaker** than 0.3.0. A test on simulated time limits a failover to 14 store requests in sequence.
+The scenario `failover` enforces [its 2 s](bugs/second-failure-fails-over-late.md), unless `/proc/stat` shows that the hypervisor took over a quarter of a core in some second of the run. The limit is then 5 s. That reviewer judged the exception **weaker** than 0.3.0. A test on simulated time limits a failover to 14 store requests in sequence.

@@ -11,6 +11,7 @@ use tierkv_testkit::process::list_allowed_cpus;
 static MACHINE: Mutex<()> = Mutex::new(());
 /// A failover needs about 1.5 cores. The time that a hypervisor takes from them delays each of its steps.
 const MAX_STOLEN_TIME_PER_SECOND: Duration = Duration::from_millis(250);
+const MAX_STARVED_FAILOVER_SECONDS: f64 = 5.0;
 
 fn execute_check(options: &str) -> Output {
     let mut command = Command::new(env!("CARGO_BIN_EXE_tierkv"));
@@ -40,6 +41,23 @@ fn read_stolen_time() -> Duration {
     Duration::from_millis(10 * tick_counts.sum::<u64>())
 }
 
+/// Returns the times in a report's line on the duration of failovers, and `None` for any other line.
+fn parse_failover_seconds(line: &str) -> Option<Vec<f64>> {
+    let times = line.split_once("serve the node's slots within 2 s: [")?.1.strip_suffix(']')?;
+    let parse_seconds = |time: &str| match time.strip_suffix("ms") {
+        Some(milliseconds) => Some(milliseconds.parse::<f64>().ok()? / 1000.0),
+        None => time.strip_suffix('s')?.parse().ok(),
+    };
+    times.split(", ").map(parse_seconds).collect()
+}
+
+#[test]
+fn failover_times_are_parsed_only_from_their_condition() {
+    let line = "FAIL Kill: other nodes serve the node's slots within 2 s: [750.00ms, 30.25s]";
+    assert_eq!(parse_failover_seconds(line), Some(vec![0.75, 30.25]));
+    assert_eq!(parse_failover_seconds("FAIL every answer is right: [1.00s]"), None);
+}
+
 /// The limit of 2 s may be missed only beyond [`MAX_STOLEN_TIME_PER_SECOND`], and no other condition.
 /// See journal/bugs/second-failure-fails-over-late.md.
 fn run_failover_check(options: &str) {
@@ -59,7 +77,11 @@ fn run_failover_check(options: &str) {
     let failures = Vec::from_iter(report.lines().filter(|line| line.starts_with("FAIL ")));
     eprintln!("up to {peak_stolen_time:?} of CPU time were stolen in a second; {failures:?}");
     let is_only_late = !failures.is_empty()
-        && failures.iter().all(|line| line.contains("serve the node's slots within 2 s"));
+        && failures.iter().all(|line| {
+            parse_failover_seconds(line).is_some_and(|times| {
+                times.iter().all(|&seconds| seconds <= MAX_STARVED_FAILOVER_SECONDS)
+            })
+        });
     if !is_only_late || peak_stolen_time <= MAX_STOLEN_TIME_PER_SECOND {
         assert_passed(&output);
     }
