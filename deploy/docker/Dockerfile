@@ -1,5 +1,5 @@
 # Not built or run by the project's tests. See docs/guide/deployment.md.
-# From the repository root: docker build --file deploy/docker/Dockerfile --tag tierkv:0.3.0 .
+# From the repository root: docker build --file deploy/docker/Dockerfile --tag tierkv:0.4.0 .
 
 FROM rust:1.95-bookworm AS build
 WORKDIR /source

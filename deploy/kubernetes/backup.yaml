@@ -22,7 +22,7 @@ spec:
         seccompProfile: { type: RuntimeDefault }
       containers:
         - name: backup
-          image: tierkv:0.3.0
+          image: tierkv:0.4.0
           args: [backup, --follow, --to=s3://features-backup/production, --to-region=eu-central-1]
           envFrom:
             - configMapRef: { name: tierkv }

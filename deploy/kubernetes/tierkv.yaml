@@ -106,7 +106,7 @@ spec:
                 matchLabels: { app.kubernetes.io/name: tierkv }
       containers:
         - name: tierkv
-          image: tierkv:0.3.0
+          image: tierkv:0.4.0
           args: [serve]
           envFrom:
             - configMapRef: { name: tierkv }
