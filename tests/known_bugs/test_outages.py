@@ -2,6 +2,7 @@
 
 import signal
 import time
+from collections.abc import Callable
 
 import pytest
 
@@ -115,6 +116,44 @@ def test_unconfirmed_long_scripts_fail_in_time(deployment: Deployment, has_trigg
     seconds = time.monotonic() - start_time
     assert len(list_errors(replies)) == 4, replies
     check_promise(seconds < 2.2, f"the last script failed after {seconds:.1f} s")
+
+
+def check_unconfirmed_pipeline(
+    deployment: Deployment, list_commands: Callable[[str], list[Command]]
+) -> None:
+    """Requires the errors of the commands for one key within 3 s, late in an outage."""
+    connection = deployment.create_cluster(3, 3)
+    [key] = deployment.list_tags([0])
+    deployment.retry_commands([("SET", key, 1)])
+    deployment.set_store_faults({"fault": "timeout"})
+    for index in (1, 2):
+        deployment.nodes[index].send_signal(signal.SIGSTOP)
+    time.sleep(3)
+    for _ in range(3):
+        assert isinstance(connection.run_command("GET", key), ErrorReply)
+    start_time = time.monotonic()
+    replies = connection.run_pipeline(list_commands(key))
+    seconds = time.monotonic() - start_time
+    assert list_errors(replies), replies
+    check_promise(seconds < 3, f"the last command failed after {seconds:.1f} s")
+
+
+@pytest.mark.known_bug("0.3/core3-2")
+def test_known_bug_unconfirmed_scripts_and_reads_fail_in_time(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    check_unconfirmed_pipeline(deployment, lambda key: list_read_pairs([key] * 4, has_trigger))
+
+
+@pytest.mark.known_bug("0.3/core3-2")
+def test_known_bug_unconfirmed_watched_transactions_fail_in_time(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    def list_transactions(key: str) -> list[Command]:
+        commands: list[Command] = [("WATCH", key), ("MULTI",), ("GET", key), ("EXEC",)]
+        return (commands if has_trigger else commands[1:]) * 4
+
+    check_unconfirmed_pipeline(deployment, list_transactions)
 
 
 @pytest.mark.known_bug("0.3/N41")
