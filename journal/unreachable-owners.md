@@ -21,7 +21,7 @@ so it fails for a refused or dropped connection, a TLS error, a silent event loo
 A voter probes a random third node at the same time, and votes against the suspect only if that control succeeds. Without the control, links that fail everywhere ejected a node for no gain (planted bug `no_control_probe`).
 
 After two rounds in which at least two voters, and most of those that answer, fail, the node counts as an outlier of [slow-node detection](slow-nodes.md). It thereby shares that limit on ejected nodes and that backoff,
-which bounds the harm if overload makes probes fail. It repeats the vote with the same voters until one succeeds, so the ejection lasts as long as its cause.
+which bounds the harm if overload makes probes fail. It repeats the vote until one succeeds, so the ejection lasts as long as its cause.
 
 ## A node without TCP
 

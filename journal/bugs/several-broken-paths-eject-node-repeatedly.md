@@ -1,9 +1,9 @@
 # Three broken paths to one of eight nodes eject it repeatedly
 
-- ID: 0.3/relay-check-4
-- State: fixed
+- ID: 0.3/relay-check-4, 0.3/ejection-check-1
+- State: open
 - Found by: an independent model tester
-- Test: `three_broken_paths_of_seven_make_a_node_unreachable_at_most_once` in `crates/tierkv-server/tests/server/peer_links.rs`
+- Test: the expected failure `known_bug_three_broken_paths_of_seven_make_a_node_unreachable_at_most_once` in `crates/tierkv-server/tests/server/peer_links.rs`
 
 ## Symptom
 
@@ -11,15 +11,16 @@ Three of seven peers could not open connections to one node. Its reachability ch
 
 ## Cause
 
-Each vote on a node's reachability sampled five peers anew, so its result varied while about half of them failed. In the test, it changed 10 times.
+Each vote on a node's reachability samples five peers anew, so its result varies while about half of them fail. In the test, it changed 10 times.
 
 ## Fix
 
-The five voters that found a node unreachable also decide on its return, while all of them are live. The condition for an ejection is unchanged.
-On eight real nodes, the reachability then changed once in 75 s instead of 8 times.
+An attempt let the five voters that found a node unreachable also decide on its return. On eight real nodes, the reachability then changed once in 75 s instead of 8 times.
+It was undone: the node then held a small cluster's only ejection for as long as the paths stayed broken, although relays could serve them.
+A slow node, or one with stalled uploads, kept its namespaces meanwhile (0.3/ejection-check-1). A fix must let such a node take over the ejection.
 
 A majority of more voters was rejected. It would keep a node whose paths to a third of its peers lose data, and [those are not relayed](broken-peer-path-fails-commands.md).
 
 ## Cost
 
-The node owns nothing until fewer than three of those voters fail, although relays might serve them. Meanwhile it counts toward the limit on ejected nodes.
+None. Each of the repeated ejections still counts toward the limit on ejected nodes, and so can delay that of a slow node.

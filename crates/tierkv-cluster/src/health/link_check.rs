@@ -41,17 +41,8 @@ pub(crate) async fn answer_link_check(context: Arc<HealthContext>, key: NodeKey)
     is_suspect_reached || !(is_control_reached || is_bug_planted("no_control_probe"))
 }
 
-/// Returns the `retained_voters` if there are [`VOTER_COUNT`] live ones, and otherwise a new sample.
-fn choose_voters(context: &HealthContext, retained_voters: &[Arc<Member>]) -> Vec<Arc<Member>> {
-    let is_retained = |peer: &Member| retained_voters.iter().any(|voter| voter.key == peer.key);
-    let voters = context.membership.list_peers(|peer| peer.is_live() && is_retained(peer));
-    match voters.len() {
-        VOTER_COUNT => voters,
-        _ => context.node.sample(context.membership.list_peers(Member::is_live), VOTER_COUNT),
-    }
-}
-
-async fn has_failed_vote(context: &HealthContext, voters: &[Arc<Member>]) -> bool {
+async fn has_failed_vote(context: &HealthContext) -> bool {
+    let voters = context.node.sample(context.membership.list_peers(Member::is_live), VOTER_COUNT);
     let request_vote =
         |voter| context.transport.get_outcome(voter, Body::CheckLink(()), VOTE_ATTEMPTS);
     let votes = join_all(voters.iter().map(request_vote)).await;
@@ -59,25 +50,18 @@ async fn has_failed_vote(context: &HealthContext, voters: &[Arc<Member>]) -> boo
     count_votes(false) >= MIN_FAILED_VOTE_COUNT.max(count_votes(true) + 1)
 }
 
-/// The probes do not depend on this node's namespaces, and the voters that found it unreachable also decide
-/// on its return. So an ejection lasts for as long as its cause, even if only some paths are broken.
+/// The probes do not depend on this node's namespaces, so an ejection lasts for as long as its cause.
 pub(crate) async fn watch_links(context: Arc<HealthContext>) {
     let (health, mut failed_round_count) = (&context.membership.link_health, 0u32);
-    let mut retained_voters = Vec::new();
     loop {
         if failed_round_count == 0 {
-            retained_voters.clear();
             health.report_received.notified().await;
         }
-        let voters = choose_voters(&context, &retained_voters);
-        failed_round_count = match has_failed_vote(&context, &voters).await {
+        failed_round_count = match has_failed_vote(&context).await {
             true => MIN_FAILED_ROUND_COUNT.min(failed_round_count + 1),
             false => failed_round_count.saturating_sub(1),
         };
         let is_unreachable = failed_round_count == MIN_FAILED_ROUND_COUNT;
-        if is_unreachable {
-            retained_voters = voters;
-        }
         if health.is_unreachable.swap(is_unreachable, Ordering::Relaxed) != is_unreachable {
             tracing::warn!(is_unreachable, "the reachability of this node over peer links changed");
         }

@@ -100,8 +100,10 @@ async fn third_node_relays_the_commands_of_a_broken_path() {
     assert!(nodes.iter().all(|node| !node.cluster.get_statistics().is_slow));
 }
 
+/// Known issue: journal/bugs/several-broken-paths-eject-node-repeatedly.md
 #[tokio::test(start_paused = true)]
-async fn three_broken_paths_of_seven_make_a_node_unreachable_at_most_once() {
+#[should_panic(expected = "the reachability changed")]
+async fn known_bug_three_broken_paths_of_seven_make_a_node_unreachable_at_most_once() {
     let deployment = Deployment { namespace_count: 16, ..Deployment::default() };
     let [owner, peers @ ..] = deployment.start_nodes::<8>().await;
     for peer in &peers[..3] {
