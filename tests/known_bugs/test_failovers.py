@@ -113,6 +113,7 @@ def test_known_bug_writes_continue_while_a_replica_and_its_witnesses_are_silent(
         deployment.wait_for_replicas()
     wait_until(try_start_outage, "a replica of a namespace of node 0")
     tags = deployment.list_tags([0])
+    assert tags
     for index in (1, 2):
         deployment.nodes[index].send_signal(signal.SIGSTOP)
     deployment.set_store_faults()
