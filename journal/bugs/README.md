@@ -4,11 +4,13 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 
 | State | ID | Bug |
 |---|---|---|
+| open | 0.3/clients4-3 | [A script from before the upgrade cannot be replayed with other prefixes](older-script-record-needs-same-prefixes.md) |
 | open | 0.3/guard-check-3 | [Beside a lost manifest, `node forget` needs `--exited` even after a clean stop](forget-refuses-beside-lost-manifest.md) |
 | open | 0.3/N23 | [Long pipelines took a node to 1.5 times `client_buffer_limit`](pipelines-exceed-client-buffers.md) |
 | open | 0.3/N3 | [An undeclared client loses its `WATCH` in a reconnect that no running node has seen](unseen-reconnect-loses-watch.md) |
 | open | 0.3/N5 | [A declared client's committed transaction can end with `NOWATCH`](resent-exec-gets-nowatch.md) |
 | open | 0.3/N54 | [A long pipeline of reads fails if each load takes 600 ms](slow-loads-fail-long-pipeline.md) |
+| open | 0.3/relay-check-4, 0.3/ejection-check-1 | [Three broken paths to one of eight nodes eject it repeatedly](several-broken-paths-eject-node-repeatedly.md) |
 | open | 0.3/slow-backlog | [A slow backlog that is contended for long gets errors](slow-contended-backlog-exhausts-buffers.md) |
 | open | 0.3/third-check-1 | [After one wait for the rate limit, a slow pipeline can get `UNAVAILABLE`](slow-limited-pipeline-is-refused.md) |
 | open | 0.3/tools4-5 | [A `--replace` row that removes its key's other fields counts as dropped](replacing-row-counts-as-dropped.md) |
@@ -33,6 +35,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | partly fixed | 0.3/cluster-1, 0.3/cluster-2, 0.3/guard-check-1, 0.3/guard-check-2 | [A node that started first served a restored bucket, although others remembered a later state](first-node-serves-restored-bucket.md) |
 | partly fixed | 0.3/cluster-15, 0.3/N27, 0.3/failover-check-4 | [With `presume_exit`, a rebooted witness does not end a block promptly](rebooted-witness-does-not-end-block.md) |
 | partly fixed | 0.3/connectors-2, 0.3/core-check-3 | [A pooled connection was refused for only one caller's lost watch](pooled-connection-passes-lost-watch.md) |
+| partly fixed | 0.3/core3-2 | [Without witnesses and store, a pipeline with long read-only scripts fails late](unconfirmed-long-scripts-fail-late.md) |
 | partly fixed | 0.3/failover-check-2, 0.3/relay-check-1 | [An old copy at another location is served, although nodes that joined after it remember later deletes](old-copy-at-another-location-is-served.md) |
 | partly fixed | 0.3/gate-check-1 | [Concurrent pipelines of the same keys expire on a busy node](concurrent-backlogs-expire.md) |
 | partly fixed | 0.3/history-4, 0.3/clients-13 | [After a pause of the load balancer, an abandoned write replaces a later one](paused-balancer-replaces-later-write.md) |
@@ -69,6 +72,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | partly fixed | test-cluster-4 | [A restart with wiped disks on the same machines needed an operator](proof-of-exit-is-lost.md) |
 | partly fixed | test-scan-4 | [redis-py 7 lost its `WATCH` in a graceful stop if the application repeated a refused read](repeated-read-loses-watch.md) |
 | no fix exists | 0.3/clients2-3 | [A timed-out pipeline of `redis.asyncio` keeps running, and restores deleted keys](asyncio-pipeline-outlasts-timeout.md) |
+| no fix exists | 0.3/clients4-4 | [A redis-py cluster pipeline stalls after its node restarts](cluster-pipeline-repeats-serially.md) |
 | no fix exists | 0.3/N37, 0.3/N58 | [On the shard port, a restart of the entry node fails calls of some libraries](entry-restart-fails-calls.md) |
 | no fix exists | 0.3/N40 | [In a long pipeline, a cold read can fail late, or fail because another one did](long-pipeline-misses-read-deadline.md) |
 | no fix exists | 0.3/N41 | [An outage ends cached reads after two hours, fails reads of renewed keys, and keeps nodes from starting](outage-limits-cached-reads.md) |
@@ -128,6 +132,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | 0.3/clients3-8 | [A rate limit failed Python writers instead of slowing them](rate-limit-fails-python-writers.md) |
 | fixed | 0.3/clients3-9 | [A resumed TLS session accepted an expired client certificate](resumed-tls-session-outlasts-certificate.md) |
 | fixed | 0.3/clients4-1 | [A watched redis-py transaction with `ONCE` committed, but raised an error if its `EXEC` had waited](blocked-exec-loses-once-element.md) |
+| fixed | 0.3/clients4-2 | [The Python package took the text of `EVAL_RO` for a key](read-only-script-text-counts-as-key.md) |
 | fixed | 0.3/cluster-10 | [In a clock dispute, `TTL` stood still in scripts, transactions and pipelines](ttl-stands-still-in-dispute.md) |
 | fixed | 0.3/cluster-11, 0.3/cluster-12 | [Dead entry-only nodes prevented or delayed a failover](dead-entry-nodes-prevent-failover.md) |
 | fixed | 0.3/cluster-13, 0.3/cluster-14 | [No failover happened if most storage nodes lost the store](majority-without-store-never-fails-over.md) |
@@ -162,7 +167,6 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | 0.3/core2-4 | [On a slow peer link, the reply to a forwarded write had no time limit](slow-link-delays-forwarded-write.md) |
 | fixed | 0.3/core2-5 | [A paused `node forget` forgot a later process, which then returned a deleted key](paused-forget-replaces-later-registration.md) |
 | fixed | 0.3/core2-6 | [A jump of the monotonic clock, or a wrong 404, completed a receipt before a late upload](monotonic-jump-completes-receipt.md) |
-| fixed | 0.3/core3-2 | [Without witnesses and store, a pipeline with long read-only scripts fails late](unconfirmed-long-scripts-fail-late.md) |
 | fixed | 0.3/debt-limit | [A write beyond the rate limit's debt can undo a later write](write-beyond-debt-limit-undoes-later-write.md) |
 | fixed | 0.3/failover-check-3, 0.3/relay-check-2 | [The graceful stop of a relay made the writes of two other nodes indeterminate](stop-of-relay-fails-writes.md) |
 | fixed | 0.3/final-check-1 | [On a busy node, a write that waited for the rate limit replaces a later write](rate-limited-write-replaces-later-write.md) |
@@ -224,7 +228,6 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | 0.3/outside-6 | [An import stored a key with invisible padding, where `ERASE` missed it](import-stores-padded-key.md) |
 | fixed | 0.3/outside-7 | [A restore put back a popped element after the push of an equal one](restore-returns-popped-element.md) |
 | fixed | 0.3/outside-8 | [`migrate` failed without a cause if its URL had `protocol=3`](migration-fails-with-resp3-url.md) |
-| fixed | 0.3/relay-check-4 | [Three broken paths to one of eight nodes eject it repeatedly](several-broken-paths-eject-node-repeatedly.md) |
 | fixed | 0.3/replicas-1 | [Hedged reads took a replica to five times its `memory_limit`](hedged-replies-exceed-memory.md) |
 | fixed | 0.3/replicas-3 | [One pause during an outage discarded replicas until the outage ended](pause-in-outage-discards-replicas.md) |
 | fixed | 0.3/request-path-3 | [Forwarded writes take their owner over `client_buffer_limit`](forwarded-writes-exceed-client-buffers.md) |
