@@ -20,3 +20,4 @@ A restore leaves that key, reports it as `corrupt`, restores the others, and exi
 ## Cost
 
 To export all of such a snapshot, the key must be erased, which also removes its later value.
+A damaged segment still fails both tools, because its keys are unknown. A key that became unrecoverable after the snapshot stops its restore until it is overwritten.

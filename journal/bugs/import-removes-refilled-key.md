@@ -21,4 +21,4 @@ An exported row without a remaining live element changes nothing. A row with one
 
 ## Cost
 
-None
+[Two imports of several sources](emptied-row-keeps-superseded-data.md) now keep data that they should remove. The plain import of a list whose only element was popped and pushed again exits 0 instead of 1.

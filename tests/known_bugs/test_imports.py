@@ -282,3 +282,46 @@ def test_migration_survives_a_pause_while_it_waits_for_its_source(
     time.sleep(3)
     migration.send_signal(signal.SIGINT)
     check_promise(migration.wait(120) == 0, "the migration failed")
+
+
+def wait_for_source_time() -> str:
+    """Return a past time that follows the start of the ledger."""
+    source_time = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + 4))
+    time.sleep(5)
+    return source_time
+
+
+@pytest.mark.known_bug("0.3/import-check-4")
+def test_known_bug_emptied_row_of_a_later_export_replaces_an_earlier_row(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    deployment.create_cluster(namespace_count=1)
+    flags = ["--restore-ended-data", "--source-time", wait_for_source_time()]
+    deployment.retry_commands([("SADD", "{t}key", "superseded"), ("SADD", "{t}next", "second")])
+    deployment.run_store_tool("export", "--output", "first")
+    deployment.retry_commands([("SUNIONSTORE", "{t}key", "{t}next")])
+    deployment.run_store_tool("export", "--output", "second")
+    if has_trigger:
+        deployment.retry_commands([("SREM", "{t}key", "second")])
+    result = deployment.run_tool("import", "first", "second", deployment.address_flag, *flags)
+    assert "Imported" in result.stdout, result.stdout
+    [members] = deployment.retry_commands([("SMEMBERS", "{t}key")])
+    check_promise("superseded" not in members, "the key has the row of the earlier export")
+
+
+@pytest.mark.known_bug("0.3/import-check-5")
+def test_known_bug_emptied_replacing_row_removes_other_fields_beside_an_export(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    deployment.create_cluster(namespace_count=1)
+    flags = ["--restore-ended-data", "--source-time", wait_for_source_time(), "--key-column=key"]
+    deployment.retry_commands([("HSET", "card", "phone", 1, "email", 1), ("SET", "table:1", 1)])
+    deployment.run_store_tool("export", "--output", "export", "--prefix", "table:")
+    deployment.retry_commands([("HDEL", "card", "email")])
+    (deployment.directory / "rows.csv").write_text("key,email\ncard,a\nsecond,b\n")
+    sources = ["export", "rows.csv"] if has_trigger else ["rows.csv"]
+    flags += ["--replace", "--bulk", deployment.address_flag, *deployment.store_flags]
+    result = deployment.run_tool("import", *sources, *flags)
+    assert "Imported" in result.stdout, result.stdout
+    [field_count] = deployment.retry_commands([("HLEN", "card")])
+    check_promise(field_count == 0, "the replaced key has kept a field")
