@@ -23,6 +23,9 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const STALL_THRESHOLD: Duration = Duration::from_millis(150);
 /// The same while many nodes lack CPU time. Short stalls are then common, and probes and moves add load.
 const OVERLOADED_STALL_THRESHOLD: Duration = Duration::from_secs(10);
+/// After an ejection, the threshold exceeds the time after which `UploadStallMeter` assumes an outage.
+/// One probe after this long shows it that the store answers small uploads.
+const EARLY_PROBE_DELAY: Duration = Duration::from_secs(1);
 /// In a cluster of three, one witness may have lost the store too. The other decides after this long.
 const SINGLE_WITNESS_STALL_THRESHOLD: Duration = Duration::from_secs(1);
 /// In a larger cluster, all witnesses may have lost it. Any one storage node decides after this long.
@@ -51,12 +54,22 @@ enum ComparisonResult {
 
 /// Watches reads or writes, as `method` selects.
 pub(crate) async fn watch_store_access(context: Arc<HealthContext>, method: Method) {
+    let mut probed_since = None;
     while !context.membership.is_stopped() {
         sleep(CHECK_INTERVAL).await;
         let since = context.node.store.get_unanswered_since(method);
         let is_stalled =
             || since.is_some_and(|since| since.elapsed() >= get_stall_threshold(&context));
         if !is_stalled() {
+            if method == Method::Put
+                && since.is_some_and(|since| since.elapsed() >= EARLY_PROBE_DELAY)
+                && since != probed_since
+                && !context.membership.are_neighbors_overloaded()
+                && !is_bug_planted("no_early_upload_probe")
+            {
+                probed_since = since;
+                spawn_probe(&context, method);
+            }
             continue;
         }
         match compare_with_witnesses(&context, method, since).await {
@@ -105,10 +118,7 @@ async fn compare_with_witnesses(
     for round in 0..=round_count {
         let start_time = Instant::now();
         for _ in 0..if round == 0 { 1 } else { PROBES_PER_ROUND } {
-            let probe = probe_store(context.clone(), method, PROBE_TIMEOUT);
-            context.node.env.spawn_detached(TaskClass::Control, async move {
-                probe.await;
-            });
+            spawn_probe(context, method);
         }
         let are_witnesses_answered =
             round == 0 || ask_peers(context, method, &mut peers, required_count).await;
@@ -174,6 +184,13 @@ async fn ask_peers(
 /// A witness's part: returns whether the store answers it promptly.
 pub(crate) async fn answer_store_check(context: Arc<HealthContext>, method: Method) -> bool {
     probe_store(context, method, WITNESS_PROBE_TIMEOUT).await
+}
+
+fn spawn_probe(context: &Arc<HealthContext>, method: Method) {
+    let probe = probe_store(context.clone(), method, PROBE_TIMEOUT);
+    context.node.env.spawn_detached(TaskClass::Control, async move {
+        probe.await;
+    });
 }
 
 async fn probe_store(context: Arc<HealthContext>, method: Method, duration: Duration) -> bool {

@@ -214,6 +214,30 @@ async fn node_that_cannot_flush_hands_over_and_is_not_ready() {
     }
 }
 
+/// Returns whether node 1 hands over within 40 s if its flushes hang just after node 2 has returned.
+async fn is_stalled_node_ejected_after_a_return() -> bool {
+    let cluster = write_with_faults(|_| ()).await;
+    cluster.cut_off_store(2);
+    cluster.execute_everywhere(0, Request::Increment, Some(2)).await;
+    cluster.get_node(2).store_client.clear_faults();
+    wait_until("the return", || cluster.list_owned_namespaces(2).len() == 3).await;
+    cluster.wait_until_converged().await;
+    let rule = FaultRule::new(Fault::Timeout).with_method(Method::Put).with_key("/table/");
+    cluster.get_node(1).store_client.set_client_faults([rule]);
+    cluster.execute_everywhere(0, Request::Increment, Some(3)).await;
+    let ejection = wait_until("the ejection", || cluster.list_owned_namespaces(1).is_empty());
+    tokio::time::timeout(40 * SECOND, ejection).await.is_ok()
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_that_cannot_flush_hands_over_after_the_return_of_another() {
+    assert!(is_stalled_node_ejected_after_a_return().await);
+    if cfg!(debug_assertions) {
+        tierkv_runtime::instrument::plant_bug(Some("no_early_upload_probe"));
+        assert!(!is_stalled_node_ejected_after_a_return().await);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn flushes_that_fail_everywhere_eject_nobody() {
     let rule = FaultRule::new(Fault::Denied).with_method(Method::Put).with_key("/table/");
