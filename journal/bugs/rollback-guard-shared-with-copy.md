@@ -17,6 +17,7 @@ The guard's file was named by the cluster ID alone, which copies share.
 
 The file also names the process that wrote it, and its start time. A starting node discards the numbers if this bucket has no registration of that process,
 and a node that is older than that process answers a challenge through this bucket. That node has then served this bucket all along, and knows its manifests.
+[A lost registration](lost-registration-discards-guard.md) is no such evidence.
 
 A rolling restart after the test removes that evidence, and the directory's [remembered commits](first-node-serves-restored-bucket.md) then stop the running owners. An attempt let nodes pass on the earliest start of the processes that had overlapped on their bucket.
 It was undone: nodes then discarded their commits on an old copy that had been served for longer and did not name their location, and deleted keys returned (0.3/second-check-2).

@@ -9,9 +9,11 @@ use crate::checker::{ENVIRONMENT, Protocol, Steps, find_first_violation};
 pub enum Defect {
     IgnoreFormerLocation,
     YoungerProcessCounts,
+    LostRegistrationCounts,
 }
 
-pub const DEFECTS: &[Defect] = &[Defect::IgnoreFormerLocation, Defect::YoungerProcessCounts];
+pub const DEFECTS: &[Defect] =
+    &[Defect::IgnoreFormerLocation, Defect::YoungerProcessCounts, Defect::LostRegistrationCounts];
 
 const MAX_START_COUNT: u8 = 4;
 
@@ -45,6 +47,7 @@ pub struct State {
     directory: Option<Directory>,
     has_discarded: bool,
     has_lost_delete: bool,
+    has_discarded_current_commits: bool,
 }
 
 impl CopyTests {
@@ -65,11 +68,23 @@ impl CopyTests {
         }
     }
 
-    fn add_discard_step(&self, steps: &mut Steps<'_, State>, last: Directory, location: usize) {
+    /// `is_lost` says that the registration is damaged, or gets a wrong 404.
+    fn add_discard_step(
+        &self,
+        steps: &mut Steps<'_, State>,
+        last: Directory,
+        location: usize,
+        is_lost: bool,
+    ) {
         let (bucket, is_in_place) = (&steps.state.buckets[location], last.location == location);
-        let is_registered = is_in_place && bucket.has_delete;
+        let is_current = is_in_place && bucket.has_delete;
+        let may_be_registered = match is_lost {
+            true => is_in_place && !self.has_defect(Defect::LostRegistrationCounts),
+            false => is_current,
+        };
         let is_copy_of_last = (last.location, location) == (0, 1);
-        if is_registered || (is_copy_of_last && !self.has_defect(Defect::IgnoreFormerLocation)) {
+        if may_be_registered || (is_copy_of_last && !self.has_defect(Defect::IgnoreFormerLocation))
+        {
             return;
         }
         for peer in bucket.peers.iter().flatten() {
@@ -79,6 +94,7 @@ impl CopyTests {
                 steps.add(0, "starts, and discards its commits", |state| {
                     state.has_discarded = true;
                     state.has_lost_delete = !is_test && !peer.has_seen_delete;
+                    state.has_discarded_current_commits = is_current;
                 });
             }
         }
@@ -102,7 +118,11 @@ impl Protocol for CopyTests {
                 state.buckets[location].has_delete = false
             });
             match steps.state.directory {
-                Some(last) => self.add_discard_step(steps, last, location),
+                Some(last) => {
+                    for is_lost in [false, true] {
+                        self.add_discard_step(steps, last, location, is_lost);
+                    }
+                }
                 None => steps.add(0, "starts, deletes a key, and stops", |state| {
                     state.time += 1;
                     let is_concurrent = state.buckets[0].peers != [None; 2];
@@ -117,7 +137,13 @@ impl Protocol for CopyTests {
     }
 
     fn find_violation(&self, state: &State) -> Option<&'static str> {
-        find_first_violation([(state.has_lost_delete, "no node remembers an acknowledged delete")])
+        find_first_violation([
+            (state.has_lost_delete, "no node remembers an acknowledged delete"),
+            (
+                state.has_discarded_current_commits,
+                "a node discards the commits of the current bucket",
+            ),
+        ])
     }
 
     fn is_goal(&self, state: &State) -> bool {

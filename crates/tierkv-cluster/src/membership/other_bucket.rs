@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::member::Member;
 use super::peer_challenge::write_challenge;
 use super::registration::Registration;
-use super::registry::{READ_CONCURRENCY, list_node_ids, read_registration};
+use super::registry::{READ_CONCURRENCY, create_transient_error, list_node_ids, read_registration};
 use super::stop_check::get_answer_timeout;
 use crate::error::ClusterError;
 
@@ -48,10 +48,16 @@ pub(crate) async fn has_served_other_bucket(
     node_id: &str,
     last: LastProcess,
 ) -> Result<bool, ClusterError> {
-    // If `store` is the copy, its service says nothing about the original's deletes.
-    if names_process(&read_registration(store, node_id).await?, last.process_id)
-        || (last.has_other_location(store) && is_copy_of_last_location(store, last).await?)
-    {
+    let registration = read_registration(store, node_id).await?;
+    let has_evidence = match last.has_other_location(store) {
+        _ if names_process(&registration, last.process_id) => false,
+        // If `store` is the copy, its service says nothing about the original's deletes.
+        true => !is_copy_of_last_location(store, last).await?,
+        false => {
+            precedes_process(&registration, last) || is_bug_planted("lost_registration_counts")
+        }
+    };
+    if !has_evidence {
         return Ok(false);
     }
     let check_peer = |registration: Registration| async move {
@@ -65,20 +71,28 @@ pub(crate) async fn has_served_other_bucket(
     is_any_registration(store, check_peer).await
 }
 
+/// Returns whether `registration` is that of a process from before `last`. A missing or damaged one may
+/// have named `last`, as may the one that a later process or `node forget` has replaced.
+fn precedes_process(registration: &Registration, last: LastProcess) -> bool {
+    !registration.is_placeholder()
+        && registration.get_member().is_some_and(|member| member.generation < last.start_ms)
+}
+
 /// Returns whether the registrations in `store` were copied from the location at which `last` ran.
 pub(crate) async fn is_copy_of_last_location(
     store: &Store,
     last: LastProcess,
 ) -> Result<bool, ClusterError> {
     let names_location = |registration| async move {
-        Ok(matches!(registration, Registration::Intact(_, details)
+        Ok(names_process(&registration, last.process_id)
+            || matches!(registration, Registration::Intact(_, details)
             if [details.location_hash, details.former_location_hash].contains(&last.location_hash)))
     };
     Ok(!is_bug_planted("former_location_ignored")
         && is_any_registration(store, names_location).await?)
 }
 
-/// Skips the registrations that cannot be decoded.
+/// Skips the registrations that cannot be decoded. Fails if a listed one gets 404.
 async fn is_any_registration<F: Future<Output = Result<bool, ClusterError>>>(
     store: &Store,
     check: impl Fn(Registration) -> F,
@@ -87,6 +101,9 @@ async fn is_any_registration<F: Future<Output = Result<bool, ClusterError>>>(
     let check_node = |node_id: String| async move {
         match read_registration(store, &node_id).await {
             Err(ClusterError::Registration { .. }) => Ok(false),
+            Ok(Registration::Missing) if !is_bug_planted("lost_registration_counts") => {
+                Err(create_transient_error(&node_id, "it is listed, but its downloads get 404"))
+            }
             result => check(result?).await,
         }
     };

@@ -6,11 +6,12 @@ use tierkv_cache::CacheDirectory;
 use tierkv_cluster::ClusterConfig;
 use tierkv_format::Manifest;
 use tierkv_format::id::{STREAM_MANIFEST_PREFIX, get_manifest_key};
+use tierkv_store::{Fault, FaultRule};
 use tokio::time::sleep;
 
 use crate::client::{Reply, Request};
 use crate::forgetting::get_features_without_history;
-use crate::harness::{SECOND, TestCluster};
+use crate::harness::{SECOND, TestCluster, list_peer_addresses};
 
 async fn shut_down_nodes(cluster: &TestCluster, node_count: usize) {
     join_all((0..node_count).map(|index| cluster.shut_down_node(index))).await;
@@ -355,6 +356,88 @@ async fn owners_commit_nothing_on_an_old_copy_of_their_stream() {
     if cfg!(debug_assertions) {
         tierkv_runtime::instrument::plant_bug(Some("old_stream_head_is_seal"));
         assert!(!is_current_bucket_served_after_writes_on_a_copy().await);
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+enum RegistrationFault {
+    /// This many reads of the registration get 404.
+    Wrong404(u64),
+    /// The same for all registrations, after the bucket has got a new endpoint.
+    Wrong404AtOtherLocation(u64),
+    Damage,
+    /// A process replaces the damaged registration, and crashes before it saves its guard.
+    DamageAndCrash,
+}
+
+/// Returns whether node 0 accepts an old copy after a start with `fault`. Node 1 has run for longer, but
+/// has never heard of the deletes.
+async fn is_old_copy_accepted_after(fault: RegistrationFault) -> bool {
+    let mut cluster = TestCluster::create(1, 3).await;
+    cluster.configure_node = |index, config| config.entry_only = index == 1;
+    cluster.backend.set_location("original");
+    cluster.network.partition(&list_peer_addresses([0]), &list_peer_addresses([1]));
+    cluster.start_node(1).await;
+    sleep(5 * SECOND).await;
+    cluster.start_node(0).await;
+    cluster.execute_everywhere(0, Request::Increment, Some(1)).await;
+    let backup = cluster.copy_bucket();
+    cluster.execute_everywhere(0, Request::Delete, None).await;
+    sleep(3 * SECOND).await;
+    cluster.kill_node(0);
+    cluster.restore_bucket(backup);
+    let key = format!("nodes/{}", cluster.create_config(0).node_id);
+    // A read reports a missing object after four 404s.
+    let inject_404 = |key: &str, read_count: u64| {
+        let rule = FaultRule::new(Fault::NotFound).with_key(key).with_count(4 * read_count);
+        cluster.backend.set_faults([rule]);
+    };
+    match fault {
+        RegistrationFault::Wrong404(read_count) => inject_404(&key, read_count),
+        RegistrationFault::Wrong404AtOtherLocation(read_count) => {
+            cluster.backend.set_location("renamed");
+            inject_404("nodes/node", read_count);
+        }
+        RegistrationFault::Damage => cluster.backend.write_object(&key, "torn"),
+        RegistrationFault::DamageAndCrash => {
+            let saved_files = cluster.get_disk(0).take_snapshot();
+            cluster.backend.write_object(&key, "torn");
+            cluster.start_node(0).await;
+            cluster.kill_node(0);
+            cluster.get_disk(0).restore_snapshot(saved_files);
+        }
+    }
+    if cluster.try_start_node(0, cluster.create_config(0), 0).await.is_err() {
+        cluster.backend.clear_faults();
+        sleep(SECOND).await;
+        cluster.start_node(0).await;
+    }
+    sleep(20 * SECOND).await;
+    cluster.get_node(0).cluster.get_statistics().rollbacks_refused_total == 0
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_registration_does_not_discard_the_guard() {
+    use RegistrationFault::{Damage, DamageAndCrash, Wrong404, Wrong404AtOtherLocation};
+    let is_any_copy_accepted = async |faults: &[RegistrationFault]| {
+        let mut is_accepted = false;
+        for &fault in faults {
+            is_accepted |= is_old_copy_accepted_after(fault).await;
+        }
+        is_accepted
+    };
+    for faults in [
+        Vec::from_iter((1..=4).map(Wrong404)),
+        Vec::from_iter((1..=8).map(Wrong404AtOtherLocation)),
+        vec![Damage],
+        vec![DamageAndCrash],
+    ] {
+        tierkv_runtime::instrument::plant_bug(None);
+        assert!(!is_any_copy_accepted(&faults).await, "{faults:?}");
+        if cfg!(debug_assertions) {
+            tierkv_runtime::instrument::plant_bug(Some("lost_registration_counts"));
+            assert!(is_any_copy_accepted(&faults).await, "{faults:?} with the planted bug");
+        }
     }
 }
 
