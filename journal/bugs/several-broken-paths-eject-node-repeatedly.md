@@ -11,7 +11,7 @@ Three of seven peers could not open connections to one node. Its reachability ch
 
 ## Cause
 
-Each vote on a node's reachability samples five peers anew, so its result varies while about half of them fail. In the test, it changed 10 times.
+Each vote on a node's reachability samples five peers anew, so its result varies while about half of them fail. In the test, it changed 8 to 10 times.
 
 ## Fix
 

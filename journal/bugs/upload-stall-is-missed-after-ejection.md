@@ -17,6 +17,7 @@ After an ejection or a return, those start after 3 to 24 s instead of 150 ms. So
 ## Fix
 
 A node sends one probe once its uploads have had no answer for 1 s, unless its neighbors lack CPU time.
+On eight real nodes, the writes then recovered after 26 to 29 s in three runs; before, they did not within 75 s in two of three.
 
 ## Cost
 
