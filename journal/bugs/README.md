@@ -177,6 +177,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | 0.3/final-check-5 | [The graceful stop of another node fails a rate-limited pipeline](graceful-stop-fails-rate-limited-pipeline.md) |
 | fixed | 0.3/final-check-6 | [A node that was cut off with an entry-only node advised `node forget` for healthy owners](isolated-node-advises-forget-of-healthy-owners.md) |
 | fixed | 0.3/flaky-test | [A busy connection took several turns before its thread polled the sockets](woken-connection-skips-socket-poll.md) |
+| fixed | 0.3/guard-404 | [A torn registration, or a wrong 404, made a starting node discard its rollback guard](lost-registration-discards-guard.md) |
 | fixed | 0.3/handover-timeout | [A move whose request had timed out held writes for 1.3 s longer](queued-handover-holds-writes.md) |
 | fixed | 0.3/heads-1 | [A damaged head and one torn upload lost a namespace whose owner kept running](damaged-head-and-torn-swap.md) |
 | fixed | 0.3/heads-2 | [The rollback guard accepted a copy from before a drop or a restore](guard-accepts-copy-from-before-drop.md) |
@@ -281,6 +282,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | 0.3/tools4-4 | [The error for a corrupt copy of a backup's cluster record named no remedy](corrupt-cluster-record-names-no-remedy.md) |
 | fixed | 0.3/upgrade-check-1 | [A promotion loses the ledger floor of a migration that started on 0.3.0 nodes](promotion-loses-floor-of-older-migration.md) |
 | fixed | 0.3/upgrade-check-3 | [A refusal of `upgrade` omits that its remedy needs all nodes stopped](upgrade-refusal-omits-downtime.md) |
+| fixed | 0.3/upload-stall-check | [For two minutes after any ejection or return, a node with stalled uploads kept its namespaces](upload-stall-is-missed-after-ejection.md) |
 | fixed | 0.3/values-1 | [A long key that was deleted and created again was `CORRUPT` after a crash, and in a backup](edit-of-tombstone.md) |
 | fixed | 0.3/values-10 | [A late DELETE of `SCRIPT FLUSH` removed a script that was loaded later](late-delete-removes-loaded-script.md) |
 | fixed | 0.3/values-2, 0.3/outside-1 | [After a promotion, a member returned that a transaction had deleted](journal-omits-last-change.md) |
