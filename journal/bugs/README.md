@@ -7,6 +7,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | open | 0.3/clients4-3 | [A script from before the upgrade cannot be replayed with other prefixes](older-script-record-needs-same-prefixes.md) |
 | open | 0.3/guard-check-3 | [Beside a lost manifest, `node forget` needs `--exited` even after a clean stop](forget-refuses-beside-lost-manifest.md) |
 | open | 0.3/import-check-4, 0.3/import-check-5 | [With several sources, an emptied row keeps the data that it should replace](emptied-row-keeps-superseded-data.md) |
+| open | 0.3/import-check-6 | [Beside a corrupt log, a restore waits five minutes before it fails](restore-waits-beside-corrupt-log.md) |
 | open | 0.3/N23 | [Long pipelines took a node to 1.5 times `client_buffer_limit`](pipelines-exceed-client-buffers.md) |
 | open | 0.3/N3 | [An undeclared client loses its `WATCH` in a reconnect that no running node has seen](unseen-reconnect-loses-watch.md) |
 | open | 0.3/N5 | [A declared client's committed transaction can end with `NOWATCH`](resent-exec-gets-nowatch.md) |
