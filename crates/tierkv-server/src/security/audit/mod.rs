@@ -142,17 +142,50 @@ impl PendingEvents {
 }
 
 fn get_outcome(reply: &[u8]) -> &str {
-    // A command of a split transaction can fail in some of its slots.
-    const PARTIAL_WRITE: &[u8] = b"\r\n-INDETERMINATE ";
     match reply {
         [b'-', text @ ..] => {
             let length = text.iter().take_while(|byte| byte.is_ascii_uppercase()).count();
             str::from_utf8(&text[..length]).expect("the code is ASCII")
         }
         b"*-1\r\n" | b"_\r\n" => "aborted",
-        [b'*', ..] if reply.windows(PARTIAL_WRITE.len()).any(|part| part == PARTIAL_WRITE) => {
-            "INDETERMINATE"
-        }
+        // A command of a split transaction can fail in some of its slots.
+        [b'*', ..] if has_indeterminate_element(reply) => "INDETERMINATE",
         _ => OK_OUTCOME,
+    }
+}
+
+/// Returns whether `reply` has an `INDETERMINATE` error at any depth. It skips the contents of strings.
+fn has_indeterminate_element(mut reply: &[u8]) -> bool {
+    while let Some(line_length) = reply.windows(2).position(|pair| pair == b"\r\n") {
+        let string_length = match &reply[..line_length] {
+            line if line.starts_with(b"-INDETERMINATE ") => return true,
+            [b'$' | b'=', digits @ ..] => {
+                str::from_utf8(digits).ok().and_then(|digits| digits.parse::<u32>().ok())
+            }
+            _ => None,
+        };
+        let element_length =
+            line_length + 2 + string_length.map_or(0, |length| length as usize + 2);
+        reply = reply.get(element_length..).unwrap_or_default();
+    }
+    false
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn string_that_resembles_an_error_does_not_change_the_outcome() {
+        for value in ["-INDETERMINATE text", "text\r\n-INDETERMINATE text"] {
+            let reply = format!("*2\r\n${}\r\n{value}\r\n:1\r\n", value.len());
+            assert_eq!(get_outcome(reply.as_bytes()), OK_OUTCOME, "{value}");
+        }
+    }
+
+    #[test]
+    fn error_element_behind_strings_is_an_indeterminate_outcome() {
+        let reply = b"*4\r\n$-1\r\n$0\r\n\r\n$4\r\n$9\r\n\r\n*1\r\n-INDETERMINATE text\r\n";
+        assert_eq!(get_outcome(reply), "INDETERMINATE");
     }
 }
