@@ -7,6 +7,10 @@ use tokio::time::Instant;
 
 /// The rates of two monotonic clocks are assumed to differ by at most one over this.
 const DRIFT_DIVISOR: i64 = 1000;
+/// A longer interval between two checks of a link is a pause of this process, or a jump of its clocks.
+const MAX_CHECK_GAP_NS: i64 = 1_000_000_000;
+/// A sample whose lower bound is at most this far below that before a gap proves a pause.
+const MAX_SAMPLE_DELAY_NS: i64 = MAX_CHECK_GAP_NS / 2;
 
 /// Returns `time` in nanoseconds after `origin`.
 pub(crate) fn encode_time(origin: Instant, time: Instant) -> i64 {
@@ -74,6 +78,37 @@ impl OffsetEstimator {
             false => ClockOffset { min_ns, max_ns },
         };
         self.update_time_ns = now_ns;
+    }
+}
+
+/// Detects that all clocks of the entry node may have jumped forward. The link's offset is then too high,
+/// so its writes expire too late (F6). Only a later sample can tell such a jump from a pause.
+#[derive(Default)]
+pub(super) struct JumpDetector {
+    check_time_ns: Option<i64>,
+    /// The highest lower bound before a gap that no later sample has confirmed.
+    unconfirmed_min_ns: Option<i64>,
+}
+
+impl JumpDetector {
+    /// Must precede each sample of `estimator`, which could replace the bounds that writes have carried.
+    #[inline]
+    pub fn record_check(&mut self, estimator: &OffsetEstimator, now_ns: i64) {
+        let previous_ns = self.check_time_ns.replace(now_ns).unwrap_or(estimator.update_time_ns);
+        if now_ns - previous_ns > MAX_CHECK_GAP_NS && !is_bug_planted("clock_jump_expires_write") {
+            let min_ns = estimator.get_offset(now_ns).min_ns;
+            self.unconfirmed_min_ns = self.unconfirmed_min_ns.max(Some(min_ns));
+        }
+    }
+
+    #[inline]
+    pub fn record_sample(&mut self, remote_ns: i64, now_ns: i64) {
+        let confirmed_ns = remote_ns.saturating_sub(now_ns).saturating_add(MAX_SAMPLE_DELAY_NS);
+        self.unconfirmed_min_ns.take_if(|min_ns| *min_ns <= confirmed_ns);
+    }
+
+    pub fn is_jump_possible(&self) -> bool {
+        self.unconfirmed_min_ns.is_some()
     }
 }
 

@@ -262,7 +262,7 @@ impl InboundEnd {
 
     pub fn check_timeouts(&mut self, has_partial_request: bool) -> io::Result<()> {
         self.check_incarnations()?;
-        self.boot_clock_lead.check_suspension(&self.registration.server.env)?;
+        self.boot_clock_lead.check_lead(&self.registration.server.env)?;
         let mut state = self.registration.link.state.lock();
         if std::mem::take(&mut state.has_sent) {
             self.duration_since_output = Duration::ZERO;

@@ -12,7 +12,7 @@ use tierkv_format::Feature;
 use tierkv_runtime::Env;
 use tokio::time::Instant;
 
-use super::clock::{OffsetEstimator, read_clock};
+use super::clock::{JumpDetector, OffsetEstimator, read_clock};
 use super::driver::LinkWaker;
 use super::framing::{FrameQueue, RequestTrailer, ResponseTrailer};
 use super::handshake::CONNECT_TIMEOUT;
@@ -43,6 +43,7 @@ enum Phase {
 
 struct OutboundState {
     phase: Phase,
+    jump_detector: JumpDetector,
     output: FrameQueue,
     /// A request's number is its key plus 1.
     unanswered: Slab<UnansweredRequest>,
@@ -117,6 +118,7 @@ impl Link {
             is_replaced: AtomicBool::new(false),
             state: Mutex::new(OutboundState {
                 phase: Phase::Connecting { deadline, frames: Vec::new() },
+                jump_detector: JumpDetector::default(),
                 output: FrameQueue::new(version, worker),
                 unanswered: Slab::new(),
                 request_count: 0,
@@ -203,7 +205,17 @@ impl Link {
 
     /// Returns whether a write whose reply deadline has passed on the monotonic clock has expired (F6).
     pub fn is_expiry_certain(&self, env: &Env) -> bool {
-        self.has_write_expiry && !self.boot_clock_lead.has_monotonic_jump(env)
+        self.has_write_expiry
+            && !self.boot_clock_lead.has_monotonic_jump(env)
+            && !self.state.lock().jump_detector.is_jump_possible()
+    }
+
+    /// The driver calls this at each of its periodic checks.
+    pub(super) fn check_clock(&self) {
+        let state = &mut *self.state.lock();
+        if let Phase::Connected(clock) = &state.phase {
+            state.jump_detector.record_check(clock, read_clock(self.clock_origin));
+        }
     }
 
     pub fn is_closed(&self) -> bool {
@@ -284,11 +296,15 @@ impl Link {
 
     pub(super) fn deliver_response(&self, trailer: ResponseTrailer, body: Bytes, now_ns: i64) {
         let mut state = self.state.lock();
-        let OutboundState { phase: Phase::Connected(clock), unanswered, .. } = &mut *state else {
+        let OutboundState { phase: Phase::Connected(clock), jump_detector, unanswered, .. } =
+            &mut *state
+        else {
             return;
         };
         let key = trailer.number.wrapping_sub(1) as usize;
         let request = unanswered.get(key);
+        jump_detector.record_check(clock, now_ns);
+        jump_detector.record_sample(trailer.time_ns, now_ns);
         clock.record_sample(request.map(|request| request.send_ns), trailer.time_ns, now_ns);
         let Some(request) = request else { return };
         let (tag, is_final) = (request.tag, !trailer.is_partial);

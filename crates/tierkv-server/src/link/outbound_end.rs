@@ -113,6 +113,7 @@ impl OutboundEnd {
     }
 
     pub fn check_timeouts(&mut self) -> io::Result<()> {
+        self.link.check_clock();
         self.check_peer()?;
         let (request_count, unanswered_count) = self.link.count_requests();
         // This end has one reference, and the link table another until it replaces the link.

@@ -12,7 +12,7 @@ use tierkv_runtime::{Clock, Env, Executor, SeededRandom, TaskClass};
 use tierkv_server::{Port, ServerConfig};
 use tierkv_store::{Fault, FaultRule};
 use tokio::io::AsyncReadExt;
-use tokio::time::{sleep, timeout};
+use tokio::time::{advance, sleep, timeout};
 
 use crate::client::Client;
 use crate::harness::{Deployment, Node};
@@ -210,10 +210,13 @@ async fn suspension_of_an_owner_counts_for_the_expiry_of_a_write() {
     assert_eq!(reply, ":10");
 }
 
-/// Delays an `INCR`, and sets the boot clocks of the nodes at `indexes` back by 5 s. Returns the reply,
-/// and the counter after a later `INCRBY 10`. The owner's monotonic clock is irrelevant, because of its
+/// Delays an `INCR`, and sets the boot clocks of the nodes at `indexes` back by `error_ms`. Returns the reply,
+/// and the counter after a later `INCRBY 10`. The owner's start deadline is irrelevant, because of its
 /// long `write_timeout`.
-async fn delay_increment_with_slow_boot_clocks(indexes: &[usize]) -> (String, String) {
+async fn delay_increment_with_slow_boot_clocks(
+    indexes: &[usize],
+    error_ms: i64,
+) -> (String, String) {
     let mut deployment = Deployment::default();
     let machines = [0, 1].map(|index| install_machine(&mut deployment, index));
     let [entry, owner] = start_nodes_with_unequal_timeouts(&mut deployment, SHORT_TIMEOUT).await;
@@ -221,7 +224,7 @@ async fn delay_increment_with_slow_boot_clocks(indexes: &[usize]) -> (String, St
     deployment.network.block_connections(entry.peer_address, owner.peer_address);
     client.send(&[format!("INCR {key}")]).await;
     sleep(Duration::from_millis(5)).await;
-    indexes.iter().for_each(|index| machines[*index].lead_ms.store(-5000, Ordering::Relaxed));
+    indexes.iter().for_each(|index| machines[*index].lead_ms.store(-error_ms, Ordering::Relaxed));
     let reply = timeout(CLIENT_TIMEOUT, client.receive()).await.expect("the reply took over 5 s");
     let mut direct_client = owner.connect();
     assert_eq!(direct_client.call(&format!("INCRBY {key} 10")).await, ":10");
@@ -237,9 +240,19 @@ async fn entry_node_whose_monotonic_clock_jumps_disconnects_instead_of_answering
         [(None, crate::client::CLOSED), (Some("monotonic_jump_expires_write"), "-INDETERMINATE")]
     {
         plant_bug(bug);
-        let (reply, counter) = delay_increment_with_slow_boot_clocks(&[0, 1]).await;
+        let (reply, counter) = delay_increment_with_slow_boot_clocks(&[0, 1], 5000).await;
         assert!(reply.starts_with(expected), "{bug:?}: {reply}");
-        assert_eq!(counter, "$11");
+        assert_eq!(counter, if bug.is_some() { "$11" } else { "$10" });
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn owner_whose_monotonic_clock_jumps_ends_its_links() {
+    for (bug, expected) in [(None, "$10"), (Some("monotonic_jump_expires_write"), "$11")] {
+        plant_bug(bug);
+        let (reply, counter) = delay_increment_with_slow_boot_clocks(&[1], 5000).await;
+        assert!(reply.starts_with("-INDETERMINATE"), "{bug:?}: {reply}");
+        assert_eq!(counter, expected, "{bug:?}");
     }
 }
 
@@ -263,12 +276,26 @@ async fn entry_node_whose_monotonic_clock_jumps_waits_for_the_response_on_a_live
     }
 }
 
-/// Known issue: journal/bugs/clock-fault-reorders-indeterminate-write.md. The owner's boot clock misses a
-/// suspension. Equivalently, all clocks of the entry node jump forward.
+/// Known issue: journal/bugs/clock-fault-reorders-indeterminate-write.md. The owner's clocks miss a
+/// suspension.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the write applied after a later one")]
 async fn known_bug_write_expires_in_a_hidden_suspension_of_its_owner() {
-    let (reply, counter) = delay_increment_with_slow_boot_clocks(&[1]).await;
+    expect_order_after_clock_error(5000).await;
+}
+
+/// Known issue: journal/bugs/clock-fault-reorders-indeterminate-write.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the write applied after a later one")]
+async fn known_bug_write_expires_despite_a_short_jump_of_all_clocks_of_its_entry_node() {
+    expect_order_after_clock_error(800).await;
+}
+
+/// The owner's clocks fall behind those of the entry node by `error_ms` while a write is delayed.
+async fn expect_order_after_clock_error(error_ms: i64) {
+    // Simulated nodes share one monotonic clock, so the owner must ignore that it has not fallen behind.
+    plant_bug(Some("monotonic_jump_expires_write"));
+    let (reply, counter) = delay_increment_with_slow_boot_clocks(&[1], error_ms).await;
     assert!(
         !reply.starts_with("-INDETERMINATE") || counter == "$10",
         "the write applied after a later one"
@@ -310,4 +337,40 @@ async fn writes_whose_arrival_is_in_the_future_are_repeated_in_order() {
     let (key, mut client) = create_counter_with_stale_offset(&entry, &owner).await;
     let commands = ["INCR", "GET", "INCR", "GET"].map(|name| format!("{name} {key}"));
     assert_eq!(client.run_pipeline(&commands).await, [":1", "$1", ":2", "$2"]);
+}
+
+/// A gap in the link's checks and a stale offset are what a jump of all clocks of the entry node leaves.
+#[tokio::test(start_paused = true)]
+async fn entry_node_whose_clocks_all_jump_disconnects_instead_of_answering() {
+    for (bug, expected) in
+        [(None, crate::client::CLOSED), (Some("clock_jump_expires_write"), "-INDETERMINATE")]
+    {
+        let mut deployment = Deployment::default();
+        let [entry, owner] =
+            start_nodes_with_unequal_timeouts(&mut deployment, SHORT_TIMEOUT).await;
+        let (key, mut client) = create_counter_with_stale_offset(&entry, &owner).await;
+        plant_bug(bug);
+        advance(Duration::from_millis(1200)).await;
+        // An idle link gets a heartbeat in this time.
+        sleep(Duration::from_secs(6)).await;
+        deployment.network.block_connections(entry.peer_address, owner.peer_address);
+        client.send(&[format!("SET {key} 1")]).await;
+        let reply = timeout(CLIENT_TIMEOUT, client.receive()).await.unwrap();
+        assert!(reply.starts_with(expected), "{bug:?}: {reply}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_write_gets_a_reply_after_a_short_pause_or_a_confirmed_one() {
+    for (pause_ms, idle_ms) in [(800, 0), (1200, 6000)] {
+        let mut deployment = Deployment::default();
+        let [entry, owner] =
+            start_nodes_with_unequal_timeouts(&mut deployment, SHORT_TIMEOUT).await;
+        let (key, mut client) = create_counter(&entry, &owner).await;
+        advance(Duration::from_millis(pause_ms)).await;
+        sleep(Duration::from_millis(idle_ms)).await;
+        deployment.network.block_connections(entry.peer_address, owner.peer_address);
+        client.send(&[format!("INCR {key}")]).await;
+        expect_indeterminate(&mut client).await;
+    }
 }

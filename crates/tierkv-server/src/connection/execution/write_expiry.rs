@@ -40,7 +40,11 @@ impl BootClockLead {
         Self { lead_ns: encode_time(Instant::now(), boot_time) }
     }
 
-    pub fn check_suspension(self, env: &Env) -> io::Result<()> {
+    /// Fails if the lead has changed, so that later writes of the link would expire too early or too late.
+    pub fn check_lead(self, env: &Env) -> io::Result<()> {
+        if self.has_monotonic_jump(env) {
+            return Err(io::Error::other("the monotonic clock has jumped forward"));
+        }
         match Self::measure(env).lead_ns - self.lead_ns > MAX_SUSPENSION.as_nanos() as i64 {
             true => Err(io::Error::other("the machine was suspended")),
             false => Ok(()),
