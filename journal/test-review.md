@@ -220,3 +220,8 @@ The reply now stays lost until the write has arrived, which is the worst case fo
 `test_writes_recover_on_a_store_that_accepts_connections_slowly` requires 90% again. Its relay [was wrong](bugs/slow-accepts-stop-writes.md): it accepted 46 connections a second on calm cores and 22 on busy ones, instead of 50. It now keeps the rate, and delays requests less. An independent model reviewer judged it as strict. Without the flag `--direct-writes`, which it lacks, 0.1.0 fails in 7 of 7 runs, with 83 to 86%.
 
 The scenario `failover` enforces [its 2 s](bugs/second-failure-fails-over-late.md), unless `/proc/stat` shows that the hypervisor took over a quarter of a core in some second of the run. The limit is then 5 s. That reviewer judged the exception **weaker** than 0.3.0. A test on simulated time limits a failover to 14 store requests in sequence.
+
+Since an owner ends its links after a jump of its monotonic clock, `entry_node_whose_monotonic_clock_jumps_disconnects_instead_of_answering` expects the counter 10 instead of 11.
+`known_bug_write_expires_in_a_hidden_suspension_of_its_owner` turns that rule off, because simulated nodes share one monotonic clock.
+
+Seed 1451 of `tierkv-simulation --request-path`, beyond those of the test suite, fails: with a paused owner, a write ends with its connection after 5.3 s instead of 5 s. It was one of 1,650 seeds, and was not traced.

@@ -50,7 +50,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | partly fixed | 0.3/replicas-2 | [Some namespaces of a lost zone have no usable replica](lost-zone-has-no-usable-replicas.md) |
 | partly fixed | 0.3/replicas-5 | [Replicas took more than 8% of `memory_limit`](replicas-exceed-memory-share.md) |
 | partly fixed | 0.3/restore-2 | [An import that resumed after a drop or a restore reported all rows, and skipped most](import-resumes-after-drop-or-restore.md) |
-| partly fixed | 0.3/review-1 | [After a clock fault, a write that got `INDETERMINATE` could apply after a later one](clock-fault-reorders-indeterminate-write.md) |
+| partly fixed | 0.3/review-1, 0.3/clock-check-1, 0.3/clock-check-2 | [After a clock fault, a write that got `INDETERMINATE` could apply after a later one](clock-fault-reorders-indeterminate-write.md) |
 | partly fixed | 0.3/second-failure | [A failover can take over 2 s on a busy machine](second-failure-fails-over-late.md) |
 | partly fixed | 0.3/storage-1, 0.3/forward-check-4 | [A small SSD cache briefly exceeds `disk_cache`](ssd-cache-exceeds-its-size.md) |
 | partly fixed | 0.3/tools-5 | [A joined CSV file stored values in the wrong fields](import-misses-renamed-header.md) |
@@ -135,6 +135,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | 0.3/clients3-9 | [A resumed TLS session accepted an expired client certificate](resumed-tls-session-outlasts-certificate.md) |
 | fixed | 0.3/clients4-1 | [A watched redis-py transaction with `ONCE` committed, but raised an error if its `EXEC` had waited](blocked-exec-loses-once-element.md) |
 | fixed | 0.3/clients4-2 | [The Python package took the text of `EVAL_RO` for a key](read-only-script-text-counts-as-key.md) |
+| fixed | 0.3/clients4-9 | [A stored value could change the outcome in the audit log](stored-value-changes-audit-outcome.md) |
 | fixed | 0.3/cluster-10 | [In a clock dispute, `TTL` stood still in scripts, transactions and pipelines](ttl-stands-still-in-dispute.md) |
 | fixed | 0.3/cluster-11, 0.3/cluster-12 | [Dead entry-only nodes prevented or delayed a failover](dead-entry-nodes-prevent-failover.md) |
 | fixed | 0.3/cluster-13, 0.3/cluster-14 | [No failover happened if most storage nodes lost the store](majority-without-store-never-fails-over.md) |
