@@ -84,8 +84,6 @@ pub struct TreeContext {
     /// The downloaded rows of warm-ups, until the SSD has them.
     warm_up_memory: MemoryPool,
     warm_up_memory_queue: tokio::sync::Mutex<()>,
-    /// The copies of large blocks that lookups are decoding. No holder awaits anything.
-    pub decoding_memory: MemoryPool,
     pub(crate) deferred_heat_memory: MemoryPool,
     pub(crate) reported_heat_memory: MemoryPool,
     pub(crate) warm_ups: WarmUpRegistry,
@@ -103,7 +101,6 @@ impl TreeContext {
         Arc::new(Self {
             has_disk_cache: disk_cache.get_statistics().capacity_bytes > 0,
             warm_up_memory: MemoryPool::new(0),
-            decoding_memory: MemoryPool::new(compaction_memory.get_limit_bytes()),
             reported_heat_memory: MemoryPool::new(compaction_memory.get_limit_bytes() / 8),
             deferred_heat_memory: MemoryPool::new(compaction_memory.get_limit_bytes() / 8),
             env,

@@ -7,14 +7,11 @@ use futures::FutureExt;
 use futures::future::{Either, join_all, select};
 use tierkv_cache::{AccessKind, RowLookup, RowRead};
 use tierkv_format::edit::resolve_marked_edits;
-use tierkv_format::segment::{
-    BlockRecords, Family, decode_block, estimate_block_bytes, is_frame_intact,
-};
+use tierkv_format::segment::{BlockRecords, Family, decode_block, is_frame_intact};
 use tierkv_format::{Key, Position, Record, RecordKind, SegmentInfo};
-use tierkv_runtime::Reservation;
 use tierkv_runtime::instrument::{is_bug_planted, record_probe};
 use tierkv_store::Priority;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep};
 
 use crate::error::ReadError;
 use crate::probe::Probe;
@@ -23,10 +20,6 @@ use crate::source::Access;
 use crate::tree::Tree;
 
 const OVERLOAD_RETRY_DELAY: Duration = Duration::from_millis(50);
-/// A lookup decodes a smaller block without a reservation.
-const MIN_RESERVED_BLOCK_BYTES: usize = 1 << 20;
-/// The decoded block, the SSD cache's insert and the record exist at the same time.
-const BLOCK_COPY_COUNT: usize = 3;
 
 /// The first step of a lookup.
 pub enum StartedLookup {
@@ -343,19 +336,6 @@ impl Tree {
         }
     }
 
-    /// Waits while other threads decode large blocks, so that their copies do not add up.
-    async fn reserve_block_copies(
-        &self,
-        block_bytes: usize,
-        access: Access,
-    ) -> Result<Reservation, ReadError> {
-        let reserve = self.source.context.decoding_memory.reserve(BLOCK_COPY_COUNT * block_bytes);
-        let Some(deadline) = access.deadline else { return Ok(reserve.await) };
-        timeout_at(deadline, reserve)
-            .await
-            .map_err(|_| ReadError::Unavailable("too many large rows are being decoded".into()))
-    }
-
     /// Reads the one block of `segment` that can hold `key`, and caches the outcome on the SSD.
     pub(crate) async fn get_from_store(
         &self,
@@ -373,10 +353,6 @@ impl Tree {
         source.context.counters.read_fetches_total.inc_by((access.kind == AccessKind::Read).into());
         let verify = |bytes: &[u8]| is_frame_intact(id, range.start, bytes);
         let frame = source.fetch(id, range.clone(), access, verify).await?;
-        let _reservation = match estimate_block_bytes(&frame) {
-            ..MIN_RESERVED_BLOCK_BYTES => None,
-            block_bytes => Some(Box::pin(self.reserve_block_copies(block_bytes, access)).await?),
-        };
         let block = decode_block(id, range.start, &frame)
             .map_err(|error| source.convert_error(id, error))?;
 

@@ -109,16 +109,6 @@ fn validate_records(block: &[u8]) -> Result<(Position, Position), FormatError> {
     Ok((first.get_position(), last.get_position()))
 }
 
-/// Returns about the length of [`decode_block`]'s result, without verifying `bytes`.
-pub fn estimate_block_bytes(bytes: &[u8]) -> usize {
-    match bytes.get(frame::HEADER_BYTES - 1..) {
-        Some(&[frame::KIND_LZ4_BLOCK | frame::KIND_ZSTD_BLOCK, a, b, c, d, ..]) => {
-            u32::from_le_bytes([a, b, c, d]) as usize
-        }
-        _ => bytes.len(),
-    }
-}
-
 /// Verifies the block at `offset` of segment `id`, and returns its concatenated, well-formed records.
 pub fn decode_block(id: SegmentId, offset: u64, bytes: &Bytes) -> Result<Bytes, FormatError> {
     let block = decompress_block(bytes, &parse_frame(id, offset, bytes)?)?;

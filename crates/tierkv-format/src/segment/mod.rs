@@ -18,7 +18,6 @@ mod tests;
 
 pub use block::{
     BlockDecoder, BlockRecords, Compression, DecodedBlocks, decode_block, decode_blocks,
-    estimate_block_bytes,
 };
 pub use builder::{SegmentBuilder, SegmentOptions};
 use bytes::Bytes;

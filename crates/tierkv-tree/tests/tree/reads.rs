@@ -64,28 +64,3 @@ async fn outage_is_neither_absence_nor_damage() {
     harness.reopen();
     harness.assert_records(&records).await;
 }
-
-#[tokio::test(start_paused = true)]
-async fn large_row_is_decoded_only_while_its_copies_fit_in_memory() {
-    // The first value is stored compressed, and the second is above the limit of compression.
-    for value_bytes in [2 << 20, 21 << 20] {
-        let mut harness = Harness::new(1, TreeConfig::default());
-        let (small, large) =
-            (create_string("small", "x"), create_string("large", &"x".repeat(value_bytes)));
-        harness.flush(vec![large.clone()]).await;
-        harness.flush(vec![small.clone()]).await;
-        harness.reopen();
-        let pool = &harness.context.decoding_memory;
-        let reservation = pool.force_reserve(pool.get_limit_bytes());
-        harness.assert_records(&[small]).await;
-        assert!(matches!(harness.get(large.get_key()).await, Err(ReadError::Unavailable(_))));
-
-        let release = async {
-            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
-            drop(reservation);
-        };
-        let (result, ()) = tokio::join!(harness.get(large.get_key()), release);
-        assert!(result == Ok(Some(large.clone())));
-        assert_eq!(pool.get_used_bytes(), 0);
-    }
-}
