@@ -222,6 +222,6 @@ The reply now stays lost until the write has arrived, which is the worst case fo
 The scenario `failover` enforces [its 2 s](bugs/second-failure-fails-over-late.md), unless `/proc/stat` shows that the hypervisor took over a quarter of a core in some second of the run. The limit is then 5 s. That reviewer judged the exception **weaker** than 0.3.0. A test on simulated time limits a failover to 14 store requests in sequence.
 
 Since an owner ends its links after a jump of its monotonic clock, `entry_node_whose_monotonic_clock_jumps_disconnects_instead_of_answering` expects the counter 10 instead of 11.
-`known_bug_write_expires_in_a_hidden_suspension_of_its_owner` turns that rule off, because simulated nodes share one monotonic clock.
+`known_bug_write_expires_in_a_hidden_suspension_of_its_owner` turns that rule off, because simulated nodes share one monotonic clock. An independent model tester judged the first as strict, and the second **weaker**.
 
 Seed 1451 of `tierkv-simulation --request-path`, beyond those of the test suite, fails: with a paused owner, a write ends with its connection after 5.3 s instead of 5 s. It was one of 1,650 seeds, and was not traced.

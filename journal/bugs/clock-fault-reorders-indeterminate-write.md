@@ -42,4 +42,4 @@ If the write was sent before the fault, A3 still refuses it behind a conflict, s
 ## Cost
 
 One comparison for each forwarded write. If the rates of two clocks differ by over 0.1%, a write can take one more round trip.
-After a jump, or after a pause of over 1 s that the owner does not outlive, a lost write that no fence or takeover settles closes its connection, as in 0.3.0.
+After a jump, or after a pause of over 1 s until the owner's next message, a lost write that no fence or takeover settles closes its connection, as in 0.3.0. On an idle link, that message takes up to 5 s.

@@ -1,7 +1,7 @@
 # In a cold start, reads on the endpoint took over 2 s
 
 - ID: 0.3/N28
-- State: partly fixed; not yet run on 40 nodes
+- State: partly fixed; not run on 40 machines
 - Found by: the cold-start scenario
 - Test: `reads_that_wait_for_a_takeover_are_not_all_repeated`, `finished_command_before_a_fetch_does_not_extend_its_deadline` and `delay_of_the_entry_node_does_not_extend_the_deadline_of_a_fetch` in `crates/tierkv-server/tests/server/read_deadlines.rs`; the expected failure `known_bug_deep_pipeline_fails_in_time_on_a_node_that_lacks_cpu_time` in that file
 
@@ -24,6 +24,8 @@ A temporary build logged the arrival, admission, attempts and origin of each lat
 3. If new input starts 50 ms late, nothing in the next 100 ms moves the origin.
 
 The entry node's timer also fires after 1.75 s and a round trip, instead of 1.85 s.
+
+`tierkv check --scenario cold-start --nodes 40 --keys 2000000 --read-rate 100000 --threads 4` then passed once on 32 otherwise idle cores, with 1,949 ms. An earlier run, whose host took about 40% of the CPU time, failed with 2.2 s and a drop of the hit ratio.
 
 ## Cost
 
