@@ -210,6 +210,9 @@ Independent model reviewers judged these later changes **weaker**, and they are 
 | The required probe `disconnect_for_unsettled_write` | It is now `lost_write_expired`. The disconnect remains for owners of 0.3.0, and `unsettled_write_to_an_owner_without_expiries_closes_its_connection` tests it |
 | `node_stays_within_its_limit` | Its nodes now default to at most four threads |
 
+`node_that_has_served_a_copy_does_not_block_the_running_original` is **weaker**, with [the rule](bugs/older-peer-discards-guard.md), and had no independent review. Its case of an equal location is the expected failure `known_bug_node_that_has_served_a_copy_at_an_equal_location_joins_the_original`, with the same steps and assertions.
+In return, `node_of_the_original_stops_an_older_copy_at_an_equal_location` is no longer an expected failure.
+
 `test_kernel_settings_drop_a_client_with_an_unacknowledged_reply` failed once because its control restored no key on the shard port, and 18 of 45 on the endpoint. The retransmissions of the reply and of the write raced.
 The reply now stays lost until the write has arrived, which is the worst case for the shipped settings too. The assertions are unchanged.
 

@@ -17,10 +17,10 @@ That included a damaged one, one that got a wrong 404, and one that a later proc
 
 ## Fix
 
-At an equal or unknown location, the node discards its commits only if its registration is intact, and is that of a process from before the last one (T5).
+At an equal or unknown location, the node [never discards its commits](older-peer-discards-guard.md) (T5).
 At another location, a listed registration that gets 404 makes the start retry, because it may name the former location.
 
 ## Cost
 
-A spare without a registration keeps the commits of a test copy, and stops the original's owners, if the copy had the original's location or an earlier release ran the test.
-So does a node whose registration was lost or replaced since such a test. Empty the cache directory after a test.
+A node keeps the commits of a test copy, and stops the original's owners, if the copy had the original's location or an earlier release ran the test.
+Empty the cache directory after a test.

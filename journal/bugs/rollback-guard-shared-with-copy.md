@@ -17,16 +17,16 @@ The guard's file was named by the cluster ID alone, which copies share.
 
 The file also names the process that wrote it, and its start time. A starting node discards the numbers if this bucket has no registration of that process,
 and a node that is older than that process answers a challenge through this bucket. That node has then served this bucket all along, and knows its manifests.
-[A lost registration](lost-registration-discards-guard.md) is no such evidence.
+[A lost registration](lost-registration-discards-guard.md) is no such evidence, and the directory must be [known to have served another location](older-peer-discards-guard.md).
 
 A rolling restart after the test removes that evidence, and the directory's [remembered commits](first-node-serves-restored-bucket.md) then stop the running owners. An attempt let nodes pass on the earliest start of the processes that had overlapped on their bucket.
 It was undone: nodes then discarded their commits on an old copy that had been served for longer and did not name their location, and deleted keys returned (0.3/second-check-2).
-They still do if a single process has served such a copy since before their own last start.
+They still do if a single process has served such a copy, at another location, since before their own last start.
 
 A restore test beside a stopped cluster leaves the same disks and buckets as a move to the copy, after which
 the original is outdated. An earlier attempt kept one file for each bucket and prefix. It was undone, because deleted keys came back after such a move.
 
 ## Cost
 
-A start on a restored bucket whose registrations name running nodes takes about 3 s longer.
-After a restart of all other nodes, or if the test ran an earlier release, the directory still blocks the cluster until `repair --accept-rollback --apply`.
+A start at another location whose registrations name running nodes takes about 3 s longer.
+After a restart of all other nodes, or if the test ran an earlier release or at an equal location, the directory still blocks the cluster until `repair --accept-rollback --apply`.

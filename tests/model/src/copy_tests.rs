@@ -10,10 +10,15 @@ pub enum Defect {
     IgnoreFormerLocation,
     YoungerProcessCounts,
     LostRegistrationCounts,
+    EqualLocationCounts,
 }
 
-pub const DEFECTS: &[Defect] =
-    &[Defect::IgnoreFormerLocation, Defect::YoungerProcessCounts, Defect::LostRegistrationCounts];
+pub const DEFECTS: &[Defect] = &[
+    Defect::IgnoreFormerLocation,
+    Defect::YoungerProcessCounts,
+    Defect::LostRegistrationCounts,
+    Defect::EqualLocationCounts,
+];
 
 const MAX_START_COUNT: u8 = 4;
 
@@ -68,7 +73,7 @@ impl CopyTests {
         }
     }
 
-    /// `is_lost` says that the registration is damaged, or gets a wrong 404.
+    /// `is_lost` says that the registrations get a wrong 404.
     fn add_discard_step(
         &self,
         steps: &mut Steps<'_, State>,
@@ -78,13 +83,13 @@ impl CopyTests {
     ) {
         let (bucket, is_in_place) = (&steps.state.buckets[location], last.location == location);
         let is_current = is_in_place && bucket.has_delete;
-        let may_be_registered = match is_lost {
-            true => is_in_place && !self.has_defect(Defect::LostRegistrationCounts),
-            false => is_current,
-        };
-        let is_copy_of_last = (last.location, location) == (0, 1);
-        if may_be_registered || (is_copy_of_last && !self.has_defect(Defect::IgnoreFormerLocation))
-        {
+        let is_registered = is_current && !is_lost;
+        if is_registered || (is_in_place && !self.has_defect(Defect::EqualLocationCounts)) {
+            return;
+        }
+        let ignores_former_location = self.has_defect(Defect::IgnoreFormerLocation)
+            || (is_lost && self.has_defect(Defect::LostRegistrationCounts));
+        if (last.location, location) == (0, 1) && !ignores_former_location {
             return;
         }
         for peer in bucket.peers.iter().flatten() {
@@ -99,6 +104,20 @@ impl CopyTests {
             }
         }
     }
+}
+
+/// A paused or partitioned peer keeps running, but misses the delete.
+fn add_delete_step(steps: &mut Steps<'_, State>, location: usize, are_peers_reachable: bool) {
+    steps.add(0, "starts, deletes a key, and stops", |state| {
+        state.time += 1;
+        let is_concurrent = state.buckets[0].peers != [None; 2];
+        state.directory = Some(Directory { location, start_time: state.time, is_concurrent });
+        let bucket = &mut state.buckets[location];
+        bucket.has_delete = true;
+        for peer in bucket.peers.iter_mut().flatten() {
+            peer.has_seen_delete = are_peers_reachable;
+        }
+    });
 }
 
 impl Protocol for CopyTests {
@@ -123,15 +142,11 @@ impl Protocol for CopyTests {
                         self.add_discard_step(steps, last, location, is_lost);
                     }
                 }
-                None => steps.add(0, "starts, deletes a key, and stops", |state| {
-                    state.time += 1;
-                    let is_concurrent = state.buckets[0].peers != [None; 2];
-                    state.directory =
-                        Some(Directory { location, start_time: state.time, is_concurrent });
-                    let bucket = &mut state.buckets[location];
-                    bucket.has_delete = true;
-                    bucket.peers.iter_mut().flatten().for_each(|peer| peer.has_seen_delete = true);
-                }),
+                None => {
+                    for are_peers_reachable in [true, false] {
+                        add_delete_step(steps, location, are_peers_reachable);
+                    }
+                }
             }
         }
     }

@@ -40,24 +40,23 @@ pub(crate) fn hash_location(store: &Store) -> u64 {
     xxh3_64(store.get_location().as_bytes())
 }
 
-/// Returns whether `last` is not registered in `store`, and `store` has been served since before `last`
-/// started. One node must have done that, and so seen every manifest of `store` that `last` can have seen.
+/// Returns whether `last` is known to have run at another location, and one process has served `store`
+/// since before `last` started.
 pub(crate) async fn has_served_other_bucket(
     env: &Env,
     store: &Store,
     node_id: &str,
     last: LastProcess,
 ) -> Result<bool, ClusterError> {
-    let registration = read_registration(store, node_id).await?;
-    let has_evidence = match last.has_other_location(store) {
-        _ if names_process(&registration, last.process_id) => false,
-        // If `store` is the copy, its service says nothing about the original's deletes.
-        true => !is_copy_of_last_location(store, last).await?,
-        false => {
-            precedes_process(&registration, last) || is_bug_planted("lost_registration_counts")
-        }
-    };
-    if !has_evidence {
+    // At an equal or unknown location, `store` may have been restored in place, and an older peer may
+    // have missed the deletes of `last`.
+    if !last.has_other_location(store) && !is_bug_planted("equal_location_counts") {
+        return Ok(false);
+    }
+    // If `store` is the copy, its service says nothing about the original's deletes.
+    if names_process(&read_registration(store, node_id).await?, last.process_id)
+        || (last.has_other_location(store) && is_copy_of_last_location(store, last).await?)
+    {
         return Ok(false);
     }
     let check_peer = |registration: Registration| async move {
@@ -69,13 +68,6 @@ pub(crate) async fn has_served_other_bucket(
         request_answer(env, store, peer).await
     };
     is_any_registration(store, check_peer).await
-}
-
-/// Returns whether `registration` is that of a process from before `last`. A missing or damaged one may
-/// have named `last`, as may the one that a later process or `node forget` has replaced.
-fn precedes_process(registration: &Registration, last: LastProcess) -> bool {
-    !registration.is_placeholder()
-        && registration.get_member().is_some_and(|member| member.generation < last.start_ms)
 }
 
 /// Returns whether the registrations in `store` were copied from the location at which `last` ran.
