@@ -3,7 +3,7 @@
 - ID: 0.3/clients4-4
 - State: no fix exists
 - Found by: an independent model tester
-- Test: none, because the library chooses how it repeats
+- Test: `test_known_bug_cluster_client_repeats_a_pipeline_as_a_pipeline` in `tests/known_bugs/test_libraries.py`, where a proxy closes the connection
 
 ## Symptom
 

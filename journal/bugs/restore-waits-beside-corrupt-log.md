@@ -3,7 +3,7 @@
 - ID: 0.3/import-check-6
 - State: open
 - Found by: an independent model tester, with random damage
-- Test: none; only one seed of that tester's random damage showed it on each build
+- Test: `test_known_bug_restore_does_not_repeat_a_step_that_fails_on_a_corrupt_log` in `tests/known_bugs/test_restores.py`
 
 ## Symptom
 
@@ -11,7 +11,8 @@
 
 ## Cause
 
-Inferred: the owner answers a step of the ingest that fails on permanent damage with `INDETERMINATE`, which the tool repeats until its stall timeout.
+The owner answers a step of the ingest that fails on permanent damage with `INDETERMINATE`, which the tool repeats until its stall timeout.
+In the test, that takes a corrupt log with a delete of a restored key. So the failing read is probably the commit's check of the deletion ledger.
 
 ## Fix
 

@@ -22,3 +22,4 @@ On eight real nodes, the writes then recovered after 26 to 29 s in three runs; b
 ## Cost
 
 At most one more small PUT a second. The node still waits while [another one uses up the limit on ejected nodes](several-broken-paths-eject-node-repeatedly.md).
+The fix also extends [the loss of cached reads while all log uploads hang](only-writing-node-ejects-itself.md) to the two minutes after an ejection.

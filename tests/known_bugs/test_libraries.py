@@ -117,3 +117,25 @@ def test_known_bug_repeated_read_keeps_its_watch_if_no_running_node_saw_the_loss
             pipeline.get("{a}version")
     pipeline.multi()
     check_watch_holds(deployment, pipeline)
+
+
+@pytest.mark.known_bug("0.3/clients4-4")
+def test_known_bug_cluster_client_repeats_a_pipeline_as_a_pipeline(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    """Each serial write waits for an upload of 100 ms, so a slow machine cannot hide the bug."""
+    write_count = 50
+    proxy = start_proxy(deployment, is_cluster=has_trigger)
+    client_class: Any = redis.RedisCluster if has_trigger else redis.Redis
+    with client_class(host=HOST, port=proxy.port, socket_timeout=60) as client:
+        client.set("{a}first", 1)
+        deployment.set_store_faults({"fault": "latency", "delay_ms": 100, "methods": ["PUT"]})
+        pipeline = client.pipeline(transaction=False)
+        for index in range(write_count):
+            pipeline.set(f"{{a}}{index}", 1)
+        proxy.drop_request(b"SET")
+        start_time = time.monotonic()
+        assert pipeline.execute() == [True] * write_count
+        seconds = time.monotonic() - start_time
+    assert not proxy.has_pending_fault
+    check_promise(seconds < 0.08 * write_count, f"{write_count} writes took {seconds:.1f} s")

@@ -9,11 +9,12 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
+from pathlib import Path
 
 import pytest
 
 from connection import Command
-from deployment import MIB, BugShown, Deployment, check_promise
+from deployment import MIB, BugShown, Deployment, check_promise, holds_within
 
 
 def check_peaks(deployment: Deployment, limit_mib: int) -> None:
@@ -154,3 +155,42 @@ def test_replies_of_long_scripts_are_bounded(deployment: Deployment, has_trigger
         deployment.connect().send_commands([("EVAL_RO", script, 0)])
     time.sleep(5)
     check_peaks(deployment, 512)
+
+
+@pytest.mark.known_bug("0.3/memory-check-1")
+def test_known_bug_idle_small_node_accepts_a_string_below_the_value_limit(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    deployment.create_cluster(1, 1, memory_limit="256MiB" if has_trigger else "512MiB")
+    command = ("SET", "key", "x" * 16_000_000)
+    is_stored = holds_within(lambda: deployment.try_commands([command]), 3 if has_trigger else 60)
+    check_promise(is_stored, "every SET of 16 MB has failed")
+    if has_trigger:
+        pytest.skip("the buffer's size depends on timing, and allowed the SET in this run")
+
+
+@pytest.mark.known_bug("0.3/memory-check-2")
+def test_known_bug_restore_of_large_rows_stays_within_the_memory_limit(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    """The control writes the earlier values with SET."""
+    deployment.create_cluster(1, 2, memory_limit="128MiB")
+
+    def write_rows() -> None:
+        for index in range(64):
+            deployment.retry_commands([("SET", f"key:{index}", os.urandom(5_000_000))])
+
+    write_rows()
+    snapshot_id = deployment.run_store_tool("snapshot", "create").split()[-1]
+    write_rows()
+    # Resets the peak, which must not include the setup.
+    Path(f"/proc/{deployment.nodes[0].pid}/clear_refs").write_text("5")
+    if has_trigger:
+        deployment.run_tool(
+            "restore", "--snapshot", snapshot_id, "--apply", *deployment.store_flags
+        )
+    else:
+        write_rows()
+    check_peaks(deployment, 128)
+    if has_trigger:
+        pytest.skip("the peak depends on timing, and stayed within its bound in this run")

@@ -169,3 +169,25 @@ def test_known_bug_node_that_starts_in_an_outage_serves_its_cached_rows(
         deployment.start_node(0)
     is_served = holds_within(lambda: deployment.try_commands([("GET", "key")]) == ["1"], 10)
     check_promise(is_served, "the cached row is not served")
+
+
+@pytest.mark.known_bug("0.3/probe-check-1")
+def test_known_bug_only_writing_node_serves_cached_reads_while_all_log_uploads_hang(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    """The control writes to every node, so that the neighbors report the stall too."""
+    deployment.create_cluster(4, 8, standby_interval="0s")
+    written_tags = deployment.list_tags([1] if has_trigger else range(4))
+    cached_keys = [f"{tag}cached" for tag in deployment.list_tags([1])]
+    deployment.retry_commands([("SET", key, "value") for key in cached_keys])
+    reads: list[Command] = [("GET", key) for key in cached_keys]
+    deployment.set_store_faults({"fault": "timeout", "key_contains": "/log/", "methods": ["PUT"]})
+    deadline = time.monotonic() + 45
+    while time.monotonic() < deadline:
+        for tag in written_tags:
+            deployment.connect().send_commands([("INCR", tag)])
+        is_served = holds_within(lambda: deployment.try_commands(reads, 2), 5)
+        check_promise(is_served, "the cached reads have failed for 5 s")
+        time.sleep(1)
+    if has_trigger:
+        pytest.skip("the ejection depends on timing, and ended no reads in this run")

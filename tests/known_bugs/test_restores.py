@@ -1,10 +1,14 @@
 """Snapshots and restores."""
 
 import json
+import os
+import re
+import signal
 import time
 
 import pytest
 
+from connection import Command
 from deployment import MIB, Deployment, check_promise
 from tools.launcher import wait_until
 
@@ -145,3 +149,37 @@ def test_known_bug_killed_snapshot_command_leaves_no_unusable_snapshot(
     wait_until(list_missing_counts, "the first barrier")
     command.kill()
     check_promise(not any(list_missing_counts()), "an unusable snapshot is listed")
+
+
+@pytest.mark.known_bug("0.3/import-check-6")
+def test_known_bug_restore_does_not_repeat_a_step_that_fails_on_a_corrupt_log(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    """Later writes replace all keys of the corrupt log. In the control, it has no delete."""
+    deployment.create_cluster(namespace_count=1)
+    keys, marker = ["{a}written", "{a}deleted"], os.urandom(16)
+    second_write: Command = ("DEL", keys[1]) if has_trigger else ("SET", keys[1], "old")
+    value = os.urandom(3000) + marker + os.urandom(3000)
+    deployment.retry_commands([("SET", "first", 1)])
+    deployment.retry_commands([("MULTI",), ("SET", keys[0], value), second_write, ("EXEC",)])
+    for key in [*keys, "second", "third", "fourth"]:
+        deployment.retry_commands([("SET", key, "good")])
+    deployment.stop_nodes(signal.SIGKILL)
+    deployment.delete_cache(0)
+    for key in deployment.list_objects("/log/"):
+        if marker in (content := deployment.send_object_request("GET", key)):
+            deployment.send_object_request("PUT", key, content.replace(marker, bytes(16)))
+    deployment.start_nodes()
+    snapshot_id = deployment.run_store_tool("snapshot", "create").split()[-1]
+    deployment.retry_commands([("SET", key, "bad") for key in keys])
+    flags = ["--snapshot", snapshot_id, "--apply", *deployment.store_flags]
+    restore = deployment.spawn("restore", [deployment.binary, "restore", *flags])
+
+    def count_failed_steps() -> int:
+        return len(re.findall("ingest has no result.* is corrupt", deployment.read_log("node-0")))
+
+    wait_until(lambda: restore.poll() is not None or count_failed_steps() >= 5, "the restore")
+    check_promise(count_failed_steps() < 5, "the restore repeats a step that fails permanently")
+    if has_trigger:
+        pytest.skip("the commit did not read the corrupt log in this run")
+    assert deployment.retry_commands([("GET", key) for key in keys]) == ["good", "good"]

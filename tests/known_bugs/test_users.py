@@ -1,7 +1,10 @@
 """Roles, prefixes and rate limits."""
 
+import json
 import signal
 import time
+
+import pytest
 
 import tierkv
 from connection import Connection
@@ -102,3 +105,26 @@ def test_delete_has_an_audit_line_while_an_erase_prefix_is_added(
         return
     has_line = holds_within(lambda: '"del"' in deployment.read_log("audit"), 5)
     check_promise(has_line, "the delete erased without an audit line")
+
+
+@pytest.mark.known_bug("0.3/audit-check-1")
+def test_known_bug_error_text_of_a_script_does_not_change_the_audit_outcome(
+    deployment: Deployment, has_trigger: bool
+) -> None:
+    path = deployment.directory / "audit.log"
+    connection = deployment.create_cluster(1, 1, audit_log=path, write_timeout="30s")
+    deployment.retry_commands([("SET", "{card}profile", "value")])
+    script = f"return {{{{err='{'INDETERMINATE' if has_trigger else 'OTHER'} text'}}}}"
+    replies = connection.run_transaction(
+        [("EVAL", script, 1, "{card}other"), ("ERASE", "{card}profile")]
+    )
+    if not isinstance(replies, list):
+        pytest.skip(f"the transaction did not commit in time: {replies}")
+    assert deployment.retry_commands([("EXISTS", "{card}profile")]) == [0]
+
+    def list_outcomes() -> list[str]:
+        events = map(json.loads, path.read_text().split("\n")[:-1])
+        return [event["outcome"] for event in events if event.get("action") == "erase"]
+
+    wait_until(list_outcomes, "the audit line of the erasure")
+    check_promise(list_outcomes() == ["ok"], f"the audit outcomes are {list_outcomes()}")
