@@ -18,3 +18,16 @@ Two earlier comparisons had 266,000-357,000 operations/s on 0.3.0 against 252,00
 So a loss of about a tenth is plausible, and not proven.
 
 The job has no contended backfill, which is [slower](bugs/contended-backlog-is-slow-or-refused.md).
+
+## With a backup
+
+`python3 -m benchmarks.cluster.backup --keys 1500000 --seconds 48`, three alternating runs on such a machine. No request failed.
+
+| With `--follow` | 0.3.0 | `c722769e` |
+|---|---|---|
+| One `DEL`, p50, ms | 208; 212; 203 | 222; 237; 225 |
+| Fetch p99, ms | 9.4; 6.6; 6.8 | 9.9; 22.8; 11.5 |
+| Pipelined write p99, ms | 1,061; 326; 321 | 390; 2,036; 418 |
+| Highest lag, s | 25; 24; 24 | 26; 26; 26 |
+
+A delete takes about 20 ms longer, which fits its wait for the slower of [two journal objects](bugs/last-journal-object-is-lost-unnoticed.md). The higher fetch p99 was not traced.

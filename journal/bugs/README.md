@@ -4,14 +4,18 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 
 | State | ID | Bug |
 |---|---|---|
+| open | 0.3/audit-check-1 | [A script's error text can change the outcome in the audit log](script-error-changes-audit-outcome.md) |
 | open | 0.3/clients4-3 | [A script from before the upgrade cannot be replayed with other prefixes](older-script-record-needs-same-prefixes.md) |
 | open | 0.3/guard-check-3 | [Beside a lost manifest, `node forget` needs `--exited` even after a clean stop](forget-refuses-beside-lost-manifest.md) |
 | open | 0.3/import-check-4, 0.3/import-check-5 | [With several sources, an emptied row keeps the data that it should replace](emptied-row-keeps-superseded-data.md) |
 | open | 0.3/import-check-6 | [Beside a corrupt log, a restore waits five minutes before it fails](restore-waits-beside-corrupt-log.md) |
+| open | 0.3/memory-check-1 | [An idle node of 256 MiB refuses every `SET` of 16 MB](small-node-refuses-large-string.md) |
+| open | 0.3/memory-check-2 | [A restore of large rows takes a node of 128 MiB to about 200 MiB](restore-exceeds-small-memory-limit.md) |
 | open | 0.3/N23 | [Long pipelines took a node to 1.5 times `client_buffer_limit`](pipelines-exceed-client-buffers.md) |
 | open | 0.3/N3 | [An undeclared client loses its `WATCH` in a reconnect that no running node has seen](unseen-reconnect-loses-watch.md) |
 | open | 0.3/N5 | [A declared client's committed transaction can end with `NOWATCH`](resent-exec-gets-nowatch.md) |
 | open | 0.3/N54 | [A long pipeline of reads fails if each load takes 600 ms](slow-loads-fail-long-pipeline.md) |
+| open | 0.3/probe-check-1 | [While all log uploads hang, the only writing node ejects itself, and its cached reads fail](only-writing-node-ejects-itself.md) |
 | open | 0.3/relay-check-4, 0.3/ejection-check-1 | [Three broken paths to one of eight nodes eject it repeatedly](several-broken-paths-eject-node-repeatedly.md) |
 | open | 0.3/slow-backlog | [A slow backlog that is contended for long gets errors](slow-contended-backlog-exhausts-buffers.md) |
 | open | 0.3/third-check-1 | [After one wait for the rate limit, a slow pipeline can get `UNAVAILABLE`](slow-limited-pipeline-is-refused.md) |
@@ -180,6 +184,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | fixed | 0.3/final-check-6 | [A node that was cut off with an entry-only node advised `node forget` for healthy owners](isolated-node-advises-forget-of-healthy-owners.md) |
 | fixed | 0.3/flaky-test | [A busy connection took several turns before its thread polled the sockets](woken-connection-skips-socket-poll.md) |
 | fixed | 0.3/guard-404 | [A torn registration, or a wrong 404, made a starting node discard its rollback guard](lost-registration-discards-guard.md) |
+| fixed | 0.3/guard-check-4 | [After a restore in place, a paused peer made restarted nodes discard their rollback guards](older-peer-discards-guard.md) |
 | fixed | 0.3/handover-timeout | [A move whose request had timed out held writes for 1.3 s longer](queued-handover-holds-writes.md) |
 | fixed | 0.3/heads-1 | [A damaged head and one torn upload lost a namespace whose owner kept running](damaged-head-and-torn-swap.md) |
 | fixed | 0.3/heads-2 | [The rollback guard accepted a copy from before a drop or a restore](guard-accepts-copy-from-before-drop.md) |
