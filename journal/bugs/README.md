@@ -7,6 +7,7 @@ Each file says who found a bug, how it showed, its cause, its fix with the cost,
 | open | 0.3/audit-check-1 | [A script's error text can change the outcome in the audit log](script-error-changes-audit-outcome.md) |
 | open | 0.3/clients4-3 | [A script from before the upgrade cannot be replayed with other prefixes](older-script-record-needs-same-prefixes.md) |
 | open | 0.3/guard-check-3 | [Beside a lost manifest, `node forget` needs `--exited` even after a clean stop](forget-refuses-beside-lost-manifest.md) |
+| open | 0.3/guard-check-5, 0.3/guard-check-6 | [The check for a test copy misjudges a renamed endpoint, and a pause of the peers](endpoint-name-discards-guard.md) |
 | open | 0.3/import-check-4, 0.3/import-check-5 | [With several sources, an emptied row keeps the data that it should replace](emptied-row-keeps-superseded-data.md) |
 | open | 0.3/import-check-6 | [Beside a corrupt log, a restore waits five minutes before it fails](restore-waits-beside-corrupt-log.md) |
 | open | 0.3/memory-check-1 | [An idle node of 256 MiB refuses every `SET` of 16 MB](small-node-refuses-large-string.md) |
