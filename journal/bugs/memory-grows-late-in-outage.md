@@ -21,6 +21,8 @@ A flush or compaction that had failed built its segments again for each retry, t
 - After a failure, flushes and compactions wait until the store answers an upload (`maintenance/outage_wait.rs`). If no commit finds that out, a probe does.
 - During an outage, the allocator returns freed memory at once. Alone, that would turn the steps into spikes.
 
+The same scenario then passed on 20 cores. With full queues, the worst node grew by 0.5 MB.
+
 ## Cost
 
 More page faults during an outage and its drain. Without commits, a flush resumes up to about 5 s after the outage.
